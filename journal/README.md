@@ -151,6 +151,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [gateway-threads](gateway-threads.md) | A virtual thread and a blocking socket for each client |
 | [jvm-pauses-and-cold-starts](jvm-pauses-and-cold-starts.md) | The JVM's collector and warm-up |
 | [moving-replicas](moving-replicas.md) | Members in the ballot, and a layout that every node keeps |
+| [the-real-upgrade](the-real-upgrade.md) | Dropping the gates for 0.4.0, and testing against real releases in place of a made-up one |
 | [version-gate](version-gate.md) | Two releases side by side, and one logged step between them |
 | [memory-of-a-node](memory-of-a-node.md) | A node's memory counts the JVM and malloc's gaps |
 | [command-line-start-up](command-line-start-up.md) | Starting the command line quickly |

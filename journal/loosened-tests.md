@@ -79,7 +79,7 @@ By reading only. No test or script was deleted, and no fault test's seed or limi
 | `PlacementTest`, `generated-changes-of-machines` | Right. Generations now follow the clock. With a clock of 1970 the test still demands exactly 3, and the script reads the number from the file |
 | `PreparedAcrossMergesTest` | Right, and **a loss of the product**. Four exact values are errors again, since converting back [moved stored times](bugs/time-read-and-written-back-drifts-after-a-merge.md). Each error's code is demanded, and so are the values in the merge's zone |
 | `MigrationToolsTest`, three tests of a downgraded revision | Rightly changed, but they **hold less**. They demand a refusal [at the request](bugs/stacked-undo-beside-a-rename-is-not-run.md), where the branch used to merge. Its recording is then refused only for unmerged edits. A new test reaches the recording's own guard for Alembic, but none of the three does, for golang-migrate or for a branch that was edited between a merge and its recording |
-| The three scripts of those tests | **Eased.** They skip the merge after any exit code of 3, whatever its reason, and their last check then passes with nothing recorded. The tests do demand the reason |
+| The three scripts of those tests | **Eased.** They skip the merge after any exit code of 3, whatever its reason, and their last check then passes with nothing recorded. The tests do demand the reason. [Restored](the-real-upgrade.md) |
 | `MigrationToolsTest`, content types | Stricter. A granted permission must survive the recording |
 | `ArchiverTest` | As strict. Its helper fails on another report, where it used to wait on |
 | `upgrade-frees-a-shard-that-a-long-default-had-stopped` | Stricter. A branch must also keep its check and follow production |

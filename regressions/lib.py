@@ -25,6 +25,7 @@ import psycopg2
 HOME = os.path.abspath(os.environ.get("ANABRANCH_HOME", "."))
 PORT = int(os.environ.get("PORT", "19000"))
 CONTROL = "control" in sys.argv[1:]
+LAST = "0.5.0"
 _open = []
 
 
@@ -54,6 +55,11 @@ def rows(connection, *statements):
         for statement in statements:
             cursor.execute(statement)
         return cursor.fetchall() if cursor.description else None
+
+
+def released(name):
+    """The folder of an earlier release, such as LAST, to be a cluster's home."""
+    return subprocess.check_output([f"{HOME}/scripts/released-build", name], text=True).strip()
 
 
 def shard_node(name, port, memory="512MB"):

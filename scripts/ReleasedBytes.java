@@ -27,7 +27,7 @@ class ReleasedBytes {
       model.change.SchemaChange net.Done net.files.FileManifest
       node.DataFolder$Addresses node.FolderLabel$Label node.LayoutFile$Saved
       raft.log.BallotFile$Slot raft.log.Segment$Header
-      store.build.BulkLoad$Plan store.build.Product store.build.Verifier$Moment
+      store.build.BulkLoad$Plan store.build.Product
       store.log.ChangeLog$Stored store.tree.Build store.tree.Effort store.tree.Freeze
       store.tree.Header store.tree.Reason store.tree.Spaces store.tree.Tally store.tree.Tree
       protocol.DatabaseId protocol.ShardRequests$Notice protocol.control.SqlUsers
@@ -44,6 +44,9 @@ class ReleasedBytes {
       backup.archive.Label backup.archive.Generation backup.archive.BaseFiles backup.archive.Index
       backup.archive.Index$Counters backup.archive.IndexFile catalog.state.SavedRecords
       branching.production.ProductionData$State catalog.state.Edit$Batch catalog.state.StateFile
+      backup.archive.Timeline$Ends protocol.Moment
+      branching.written.WriteRecords$Written gateway.frontend.NewestUsers$Seen
+      branching.production.ProductionData$KeyMarks
       """;
 
   static final int MOST_TRIES = 200;
@@ -89,19 +92,28 @@ class ReleasedBytes {
   }
 
   void collect(Type type, Set<Type> visited, Set<Object> choices) {
-    if (type instanceof ParameterizedType generic) {
-      Stream.of(generic.getActualTypeArguments()).forEach(item -> collect(item, visited, choices));
-    } else if (type instanceof Class<?> plain && visited.add(plain)) {
-      if (plain.isEnum()) {
-        choices.addAll(List.of(plain.getEnumConstants()));
-      } else if (plain.isRecord()) {
-        choices.add(plain);
-        Stream.of(plain.getRecordComponents())
-            .forEach(field -> collect(field.getGenericType(), visited, choices));
-      } else if (plain.isSealed()) {
-        Stream.of(plain.getPermittedSubclasses()).forEach(sub -> collect(sub, visited, choices));
-      }
+    if (visited.add(type)) {
+      choices(type).forEach(choices::add);
+      parts(type).forEach(part -> collect(part, visited, choices));
     }
+  }
+
+  Stream<?> choices(Type type) {
+    return switch (type) {
+      case Class<?> plain when plain.isEnum() -> Stream.of(plain.getEnumConstants());
+      case Class<?> plain when plain.isRecord() -> Stream.of(plain);
+      default -> Stream.empty();
+    };
+  }
+
+  Stream<? extends Type> parts(Type type) {
+    return switch (type) {
+      case ParameterizedType generic -> Stream.of(generic.getActualTypeArguments());
+      case Class<?> plain when plain.isRecord() ->
+          Stream.of(plain.getRecordComponents()).map(RecordComponent::getGenericType);
+      case Class<?> plain when plain.isSealed() && !plain.isEnum() -> Stream.of(plain.getPermittedSubclasses());
+      default -> Stream.empty();
+    };
   }
 
   Object sample(Type type, int depth) throws Exception {
@@ -125,12 +137,23 @@ class ReleasedBytes {
   /** Prefers what no sample shows yet, and otherwise what is small. */
   Class<?> subtype(Class<?> sealed, int depth) {
     List<Class<?>> all = List.of(sealed.getPermittedSubclasses());
-    List<Class<?>> unseen = all.stream().filter(sub -> sub.isRecord() && isNew(sub)).toList();
-    List<Class<?>> leading = all.stream().filter(sub -> !unshown(sub).isEmpty()).toList();
-    if (depth < 12 && added.size() < 12 && !leading.isEmpty()) {
-      return pick(unseen.isEmpty() ? leading : unseen);
+    long gained = added.stream().filter(choice -> !shown.contains(choice)).count();
+    if (depth < 12 && gained < 12 && !unshown(sealed).isEmpty()) {
+      return Collections.min(all, Comparator.comparingInt(this::stepsToUnshown));
     }
     return Collections.min(all, Comparator.comparingInt(this::weight));
+  }
+
+  int stepsToUnshown(Class<?> type) {
+    Set<Type> visited = new HashSet<>();
+    List<Type> level = List.of(type);
+    for (int steps = 0; !level.isEmpty(); steps++) {
+      if (level.stream().flatMap(this::choices).anyMatch(this::isNew)) {
+        return steps;
+      }
+      level = level.stream().<Type>flatMap(this::parts).filter(visited::add).toList();
+    }
+    return Integer.MAX_VALUE;
   }
 
   int weight(Class<?> type) {

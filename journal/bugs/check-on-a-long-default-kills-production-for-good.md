@@ -25,7 +25,7 @@ The change then takes effect. The catalog would have refused all later DDL on th
 **Tests of that.** `PackedRulesTest`, `SchemaLimitsTest.aBranchWhoseEditsPassedALaxerLimitTakesDdlThatRepeatsNoMore`, and `long-default-of-0.4.0-still-ends-a-branch-node.py`, which failed before. It passes with three replicas.
 
 **What independent model-run testing of that fix found.** It first packed from a sixteenth of the heap, which 0.4.0 can hold. A replica that went back to 0.4.0 then built the rule again under another number, and had to fetch a snapshot. No node of 0.4.0 can hold half of its heap twice.
-And the catalog first compared sums, so a branch could trade its packed check for 30 that are not packed, which ended the node. It now compares each check and index. `packed-rule-parts-a-replica-that-goes-back.py` and `branch-of-0.4.0-swaps-its-long-check-and-ends-the-node.py` show these.
+And the catalog first compared sums, so a branch could trade its packed check for 30 that are not packed, which ended the node. It now compares each check and index. `branch-of-0.4.0-swaps-its-long-check-and-ends-the-node.py` shows the second. The script of the first went when no node could go back to 0.4.0 any more.
 
 **What is left.** A check that repeats less can still end the node, as `shorter-check-of-0.4.0-still-ends-a-branch-node.py` shows. By reading, so can an index, or many checks. Those need one start with more memory, which the first script plays with `way-back`.
 A second reader found one more: the packed form has no gate, so a node that has packed a rule and goes back to 0.4.0 with more memory, or sends a snapshot to a larger peer of 0.4.0, still makes that one build the rule again. That was not run.

@@ -10,4 +10,4 @@ Found by independent model-run testing of d948bad2. With a branch node on this r
 
 **What stays.** The stored note cannot be kept as it was, since making it is the read that ended followers. If branch nodes go back to 0.4.0, they do not know of a fill by key that was made meanwhile.
 
-**Tests.** `StoredBranchesTest.aCatalogOfTheLastReleaseIsToldThatAnyRowFilledANewColumn`, and the script of this name.
+**Tests.** `StoredBranchesTest.aCatalogOfTheLastReleaseIsToldThatAnyRowFilledANewColumn`, and a script of this name. The script went when 0.6.0 stopped working beside 0.4.0.

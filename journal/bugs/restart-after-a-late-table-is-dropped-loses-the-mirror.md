@@ -11,4 +11,4 @@ The lead stays with a replica that has some tables. It needs version 6: 0.4.0 wo
 
 **What stays.** The whole mirror is copied again, and DDL on a branch waits for that. A branch that needs a rebase never gets its old rows of a lost table. If its leader is lost too, it has none of any table until the rebase.
 
-**Tests.** `ArrivingTablesSimulationTest.tablesThatHaveArrivedOutlastACopyThatIsGivenUp`, and the script of this name. The test of statements that wait through a whole loss now runs at version 5, with its checks unchanged.
+**Tests.** `ArrivingTablesSimulationTest.tablesThatHaveArrivedOutlastACopyThatIsGivenUp`, and the script of this name. The test of statements that wait through a whole loss ran at version 5 until [that went](../the-real-upgrade.md).

@@ -1,19 +1,17 @@
-"""A restore writes the backup's newer formats into a cluster whose upgrade is not finished, and 0.4.0 then dies on them.
+"""A restore writes the backup's newer formats into a cluster whose upgrade is not finished, and the last release then dies on them.
 
 Promise: "Until `upgrade finish`, the cluster writes only what the earlier release reads, so any node can go back".
-Trigger: an empty standby cluster of 0.4.0 is restarted on this release. It restores a backup of a cluster that writes
-version 6 and has had a merge. Its nodes then go back.
-Right: the restore is refused and names `upgrade finish`, or the nodes start. The control's backup is one of 0.4.0.
-RELEASED_040 names a built release 0.4.0.
+Trigger: an empty standby cluster of the last release is restarted on this release. It restores a backup of a cluster that writes
+a later version and has had a merge. Its nodes then go back.
+Right: the restore is refused and names `upgrade finish`, or the nodes start. The control's backup is one of the last release.
 
 Status: fixed
 """
-import os
 from pathlib import Path
 
-from lib import CONTROL, HOME, PORT, Bug, Cluster, expect, run
+from lib import CONTROL, HOME, LAST, PORT, Bug, Cluster, expect, released, run
 
-OLD = os.environ["RELEASED_040"]
+OLD = released(LAST)
 
 
 def main():
@@ -27,19 +25,22 @@ def main():
     source.kill()
 
     standby = Cluster(shards=1, memory="512MB", home=OLD, port=PORT + 50)
+    version = standby.must("upgrade", "status")["version"]
     standby.home = HOME
     standby.must("restart")
     code, answer = standby.cli("restore", "--from", location)
     if code:
         assert not CONTROL, answer
         return expect("upgrade finish" in str(answer), True, f"whether {answer} names upgrade finish")
-    expect(standby.must("upgrade", "status")["version"], 5, "the version that the cluster writes")
+    expect(standby.must("upgrade", "status")["version"], version, "the version that the cluster writes")
 
     standby.home = OLD
     code, answer = standby.cli("restart", "--patience", "90s")
     errors = [line for line in Path(standby.dir, "logs", "catalog-1.log").open() if "WireException" in line]
     if errors and not standby.pids("catalog-1"):
-        raise Bug(f"the cluster says that it writes version 5, but its catalog ends on 0.4.0: {errors[0].strip()}")
+        raise Bug(
+            f"the cluster says that it writes version {version}, but its catalog ends on the last release: {errors[0].strip()}"
+        )
     assert code == 0, answer
     expect(standby.sql("production", "SELECT count(*) FROM t"), [(2,)], "the rows")
 

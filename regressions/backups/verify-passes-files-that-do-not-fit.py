@@ -1,7 +1,7 @@
 """A store gets the log files of a copy of itself, in which a copy of the cluster went another way.
 
 Each file is sound by itself. Right: `backup verify` names one that does not fit. In the control nothing is mixed in.
-With `released`, the release in RELEASED_040 writes the backup, and this one checks it.
+With `released`, 0.4.0 writes the backup, and this one checks it.
 
 Status: fixed
 """
@@ -11,11 +11,11 @@ import sys
 import time
 from datetime import datetime
 
-from lib import CONTROL, HOME, Cluster, expect, run, until
+from lib import CONTROL, HOME, Cluster, expect, released, run, until
 
 
 def main():
-    writer = os.environ["RELEASED_040"] if "released" in sys.argv else HOME
+    writer = released("0.4.0") if "released" in sys.argv else HOME
     cluster = Cluster(shards=2, replicas=3, memory="512MB", home=writer)
     store, data = f"{cluster.dir}/store", f"{cluster.dir}/data"
 

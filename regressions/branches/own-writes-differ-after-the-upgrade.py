@@ -1,6 +1,6 @@
 """Every branch shows the same rows after an upgrade, also on a replica that applies the old entries only afterwards.
 
-Trigger: under 0.3.0 (RELEASED_030 names that checkout), branches write, take keys, pause and rebase at random, while production
+Trigger: under 0.3.0, branches write, take keys, pause and rebase at random, while production
 moves rows and changes its key. One replica is down for all of that, and the others are killed. SEED picks the story.
 Right: each branch shows what 0.3.0 showed, whether that replica leads or another. With `control` it stays up.
 
@@ -12,7 +12,7 @@ import random
 
 import psycopg2
 
-from lib import CONTROL, HOME, Cluster, expect, run, until
+from lib import CONTROL, HOME, Cluster, expect, released, run, until
 
 KEY = "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, %s)"
 COLUMNS = "id", "code", "ref"
@@ -21,7 +21,7 @@ NAMES = [f"b{n}" for n in range(6)]
 
 def main():
     draw = random.Random(int(os.environ.get("SEED", "1")))
-    cluster = Cluster(shards=1, replicas=3, home=os.environ["RELEASED_030"])
+    cluster = Cluster(shards=1, replicas=3, home=released("0.3.0"))
     cluster.sql(
         "production",
         "CREATE TABLE t (a int, id int, code int NOT NULL, ref int NOT NULL, v int, PRIMARY KEY (a, id))",

@@ -1,6 +1,6 @@
 """Every replica of a branch shard shows the same rows, also one that applies old entries only after an upgrade.
 
-Trigger: under 0.2.0 (RELEASED_020 names that checkout), a replica is down while a branch deletes a row and
+Trigger: under 0.2.0, a replica is down while a branch deletes a row and
 another merges a new primary key. After the upgrade it catches up, and production gives the row's new key to another.
 Right: the branch shows the same rows whether that replica leads or another.
 With `control` the replica stays up.
@@ -8,13 +8,11 @@ With `control` the replica stays up.
 Status: fixed
 """
 
-import os
-
-from lib import CONTROL, Cluster, HOME, expect, run, until
+from lib import CONTROL, HOME, Cluster, expect, released, run, until
 
 
 def main():
-    cluster = Cluster(shards=1, replicas=3, memory="512MB", home=os.environ["RELEASED_020"])
+    cluster = Cluster(shards=1, replicas=3, memory="512MB", home=released("0.2.0"))
     cluster.sql(
         "production",
         "CREATE TABLE t (a int, id int, code int NOT NULL, PRIMARY KEY (a, id))",

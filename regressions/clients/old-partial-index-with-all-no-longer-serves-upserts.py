@@ -1,17 +1,16 @@
 """After the upgrade, an upsert no longer finds a partial unique index of 0.2.0 whose condition is `<> ALL (...)`.
 
 Promise: CHANGELOG, "Data of 0.1.0, 0.2.0 and 0.3.0 opens directly", with the listed steps. None of them covers this index.
-Trigger: the index is made under 0.2.0 (RELEASED_020), in the form in which PostgreSQL prints NOT IN.
+Trigger: the index is made under 0.2.0, in the form in which PostgreSQL prints NOT IN.
 Right: the upsert that worked there still does. The control writes the condition as NOT IN.
 
 Status: fixed
 """
 
-import os
 
 import psycopg2
 
-from lib import CONTROL, HOME, Cluster, expect, run
+from lib import CONTROL, HOME, Cluster, expect, released, run
 
 OPEN = "state NOT IN ('done', 'failed')" if CONTROL else "state <> ALL (ARRAY['done', 'failed'])"
 UPSERT = f"""INSERT INTO jobs (account, name) VALUES (1, 'mail')
@@ -19,7 +18,7 @@ UPSERT = f"""INSERT INTO jobs (account, name) VALUES (1, 'mail')
 
 
 def main():
-    cluster = Cluster(memory="512MB", home=os.environ["RELEASED_020"])
+    cluster = Cluster(memory="512MB", home=released("0.2.0"))
     cluster.sql(
         "production",
         """CREATE TABLE jobs (account int, id serial, name text, state text DEFAULT 'new', tries int DEFAULT 1,

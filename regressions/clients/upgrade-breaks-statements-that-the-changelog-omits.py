@@ -1,17 +1,16 @@
 """Statements that 0.3.0 answered fail after the upgrade, and the changelog names none of them.
 
 Promise: CHANGELOG, 0.4.0, "What breaks" lists each change that needs a step. Of this kind it has only a literal or parameter before `->`.
-Trigger: an untyped literal or parameter as the first argument of to_char, or on both sides of @> or <@, under 0.3.0 (RELEASED_030) and after the upgrade.
+Trigger: an untyped literal or parameter as the first argument of to_char, or on both sides of @> or <@, under 0.3.0 and after the upgrade.
 Right: the same answers, or a line in the changelog that names the function or operator. The control casts the value.
 
 Status: fixed
 """
 
-import os
 
 import psycopg2
 
-from lib import CONTROL, HOME, Cluster, expect, run
+from lib import CONTROL, HOME, Cluster, expect, released, run
 
 TIME, JSON = ("::timestamptz", "::jsonb") if CONTROL else ("", "")
 CASES = {
@@ -32,7 +31,7 @@ def answers(cluster):
 
 
 def main():
-    cluster = Cluster(shards=1, memory="512MB", home=os.environ["RELEASED_030"])
+    cluster = Cluster(shards=1, memory="512MB", home=released("0.3.0"))
     before = answers(cluster)
     assert all(isinstance(rows, list) for rows in before.values()), before
     cluster.must("down")

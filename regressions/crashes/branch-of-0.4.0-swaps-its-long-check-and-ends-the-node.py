@@ -1,17 +1,16 @@
 """A branch whose long check 0.4.0 admitted may trade it for any DDL that repeats no more, also such as is not packed.
 
-RELEASED_040 names a built checkout of 0.4.0. Right: the DDL gets 54000 or is applied, and the node runs.
+Right: the DDL gets 54000 or is applied, and the node runs.
 The control first drops the check in a statement of its own.
 
 Status: fixed
 """
 import contextlib
 import json
-import os
 import threading
 
 import psycopg2
-from lib import CONTROL, HOME, Bug, Cluster, run, until
+from lib import CONTROL, HOME, Bug, Cluster, released, run, until
 
 KEYS = [f"text_{n}" for n in range(1500)]
 DEFAULT = json.dumps({key: "x" * 100 for key in KEYS})
@@ -38,7 +37,7 @@ def attempt(cluster, statement):
 
 
 def main():
-    cluster = Cluster(shards=1, home=os.environ["RELEASED_040"])
+    cluster = Cluster(shards=1, home=released("0.4.0"))
     cluster.sql("production", "CREATE TABLE shops (id int PRIMARY KEY)", "INSERT INTO shops VALUES (1)")
     cluster.branch("b")
     attempt(cluster, f"ALTER TABLE shops ADD texts jsonb DEFAULT '{DEFAULT}' CONSTRAINT whole CHECK ({has(KEYS)})")

@@ -1,6 +1,6 @@
 """A branch node that a check on a long default ended under 0.4.0 must not end again at each start of this build.
 
-RELEASED_040 names a built checkout of 0.4.0. It runs its neighbour's steps on a branch.
+It runs its neighbour's steps on a branch.
 
 Status: fixed
 """

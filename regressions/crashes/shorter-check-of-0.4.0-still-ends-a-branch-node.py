@@ -1,6 +1,6 @@
 """A branch node that a check ended under 0.4.0 ends again, if the check repeats less than half of its heap.
 
-RELEASED_040 names a built checkout of 0.4.0. It runs its neighbour's steps on a branch.
+It runs its neighbour's steps on a branch.
 
 Status: open, unchecked
 """

@@ -1,6 +1,6 @@
 """A shard that a check on a long default ended under 0.4.0 starts on this build, with the memory that it had.
 
-RELEASED_040 names a built checkout of 0.4.0. With the argument `branch` the statement runs on a branch.
+With the argument `branch` the statement runs on a branch.
 With `way-back` it does what docs/limits.md says: a start with more memory, in which the column is dropped.
 With `replicated` it has three replicas, and with `fewer` a shorter check. The control's check reads the column three times.
 
@@ -8,12 +8,11 @@ Status: fixed
 """
 import contextlib
 import json
-import os
 import sys
 import threading
 
 import psycopg2
-from lib import CONTROL, HOME, Bug, Cluster, expect, run, until
+from lib import CONTROL, HOME, Bug, Cluster, expect, released, run, until
 
 KEYS = [f"text_{n}" for n in range(1500)]
 MENTIONS = 3 if CONTROL else 700 if "fewer" in sys.argv else len(KEYS)
@@ -58,7 +57,7 @@ def use_the_check(cluster):
 
 
 def main():
-    cluster = Cluster(shards=1, replicas=3 if "replicated" in sys.argv else 1, home=os.environ["RELEASED_040"])
+    cluster = Cluster(shards=1, replicas=3 if "replicated" in sys.argv else 1, home=released("0.4.0"))
     cluster.sql("production", "CREATE TABLE shops (id int PRIMARY KEY)", "CREATE TABLE orders (id int PRIMARY KEY)")
     cluster.sql("production", "INSERT INTO orders VALUES (1)")
     if DATABASE != "production":

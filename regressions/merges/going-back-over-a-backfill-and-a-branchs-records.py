@@ -1,18 +1,16 @@
-"""Until `upgrade finish`, 0.4.0 can go on over all that this release leaves of branches and backfills.
+"""Until `upgrade finish`, the last release can go on over all that this release leaves of branches and backfills.
 
 The new release makes a branch with an index and own writes, resets a table of it, and stops a backfill half way. That
 leaves a replica's notes of digests, the branch's record of writes, and the backfill's row for the whole. Every node then
 goes back. The control stays on the new release.
-RELEASED_040 names a built release 0.4.0.
 
 Status: fixed
 """
 import glob
-import os
 
-from lib import CONTROL, HOME, Cluster, expect, run
+from lib import CONTROL, HOME, LAST, Cluster, expect, released, run
 
-OLD = os.environ["RELEASED_040"]
+OLD = released(LAST)
 UPDATE = "UPDATE t SET n = n + 1"
 
 

@@ -31,8 +31,8 @@ def main():
     if not CONTROL:
         cluster.sql("memo", *work)
     cluster.must("record-migrations", "tax")
-    if "shares migrations" not in str(cluster.cli("merge", "request", "memo")):
-        cluster.merge("memo")
+    code, answer = cluster.cli("merge", "request", "memo")
+    expect((code, "shares migrations" in str(answer)), (3, True), f"the request's exit code and reason in {answer}")
     code, _ = cluster.cli("record-migrations", "memo")
     listed = cluster.sql("production", "SELECT tax FROM invoices", "SELECT version_num FROM alembic_version")
     expect(("tax",) in listed, True, f"after exit {code}, whether production's heads {listed} include tax")

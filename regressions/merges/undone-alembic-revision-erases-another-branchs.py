@@ -31,8 +31,11 @@ def main():
     cluster.branch("tax", *upgrade("tax"))
     cluster.merge("tax")
     cluster.must("record-migrations", "tax")
-    if "shares migrations" not in str(cluster.cli("merge", "request", "memo")):
+    if CONTROL:
         cluster.merge("memo")
+    else:
+        code, answer = cluster.cli("merge", "request", "memo")
+        expect((code, "shares migrations" in str(answer)), (3, True), f"the request's exit code and reason in {answer}")
     cluster.cli("record-migrations", "memo")
     cluster.sql("production", "SELECT tax FROM invoices")
     listed = cluster.sql("production", "SELECT version_num FROM alembic_version")

@@ -29,8 +29,11 @@ def main():
     cluster.branch("tax", *memo, *tax)
     cluster.merge("tax")
     cluster.must("record-migrations", "tax")
-    if "shares migrations" not in str(cluster.cli("merge", "request", "memo")):
+    if CONTROL:
         cluster.merge("memo")
+    else:
+        code, answer = cluster.cli("merge", "request", "memo")
+        expect((code, "shares migrations" in str(answer)), (3, True), f"the request's exit code and reason in {answer}")
     cluster.cli("record-migrations", "memo")
     cluster.sql("production", "SELECT tax FROM invoices")
     expect(cluster.sql("production", "SELECT version FROM schema_migrations"), [(3,)], "production's version")

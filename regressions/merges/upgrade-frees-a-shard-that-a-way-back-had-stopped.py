@@ -1,17 +1,16 @@
 """A cluster that 0.4.0 left stuck on an unpinned way back starts on this build, with every row.
 
-RELEASED_040 names a built checkout of 0.4.0. Its reverts must then give the right values too.
+Its reverts must then give the right values too.
 Status: fixed
 """
 import datetime
-import os
 
 import psycopg2
-from lib import HOME, Cluster, expect, run, until
+from lib import HOME, Cluster, expect, released, run, until
 
 
 def main():
-    cluster = Cluster(shards=1, replicas=3, memory="512MB", home=os.environ["RELEASED_040"])
+    cluster = Cluster(shards=1, replicas=3, memory="512MB", home=released("0.4.0"))
     cluster.sql(
         "production", "CREATE TABLE t (id int PRIMARY KEY, opens time, age int)", "INSERT INTO t VALUES (1, '08:00', 5)"
     )

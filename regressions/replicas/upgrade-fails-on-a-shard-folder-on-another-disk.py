@@ -1,6 +1,6 @@
 """A node of 0.3.0 whose replica's folder is a link to another disk cannot be upgraded.
 
-The other disk is a folder in /dev/shm. The control leaves the replica where it is. RELEASED_030 names a built release 0.3.0.
+The other disk is a folder in /dev/shm. The control leaves the replica where it is.
 
 Status: fixed
 """
@@ -8,11 +8,11 @@ import os
 import shutil
 import tempfile
 
-from lib import CONTROL, HOME, Bug, Cluster, expect, run
+from lib import CONTROL, HOME, Bug, Cluster, expect, released, run
 
 
 def main():
-    cluster = Cluster(shards=1, memory="512MB", home=os.environ["RELEASED_030"])
+    cluster = Cluster(shards=1, memory="512MB", home=released("0.3.0"))
     cluster.sql("production", "CREATE TABLE t (id int PRIMARY KEY, v text)")
     connection = cluster.connect()
     for row in range(60):

@@ -4,17 +4,15 @@ Promise: operating.md: the upgrade needs no stop, and `upgrade finish` "is refus
 A restart of a shard node gives clients "a short delay, and no error".
 Trigger: a gateway's disk is full, which costs its clients nothing. `upgrade finish` is run, and later a shard node restarts.
 Right: a refusal, or a gateway that goes on. The control has the full disk and the restart, and leaves `upgrade finish` out.
-RELEASED_040 names a built release 0.4.0.
 
 Status: fixed
 """
-import os
 import signal
 import time
 
 import psycopg2
 from disks import Disks
-from lib import CONTROL, HOME, Cluster, expect, run
+from lib import CONTROL, HOME, LAST, Cluster, expect, released, run
 
 FULL = r"""
 ssize_t write(int fd, const void *from, size_t size) {
@@ -29,7 +27,7 @@ ssize_t write(int fd, const void *from, size_t size) {
 
 def main():
     disks = Disks(FULL)
-    cluster = Cluster(memory="512MB", home=os.environ["RELEASED_040"])
+    cluster = Cluster(memory="512MB", home=released(LAST))
     cluster.sql("production", "CREATE TABLE t (id int PRIMARY KEY)")
     cluster.must("down")
     cluster.home = HOME

@@ -1,18 +1,17 @@
 """`upgrade finish` is refused unless every node answers and runs the new release, and `upgrade status` lists each node.
 
 A gateway is added to the cluster file and started, on a machine that has the earlier release, after the catalog's
-last restart. The control restarts the catalog once more. RELEASED_040 names a built release 0.4.0.
+last restart. The control restarts the catalog once more.
 
 Status: fixed
 """
-import os
 import subprocess
 import time
 
 import psycopg2
-from lib import CONTROL, HOME, PORT, Bug, Cluster, expect, rows, run
+from lib import CONTROL, HOME, LAST, PORT, Bug, Cluster, expect, released, rows, run
 
-OLD = os.environ["RELEASED_040"]
+OLD = released(LAST)
 GATEWAY = f"""
 [[node]]
 id = 'production-gateway-2'
@@ -50,7 +49,9 @@ def main():
     except psycopg2.Error as error:
         after = f"{error.pgcode} {error}"
     if code == 0:
-        raise Bug(f"upgrade finish gave {answer['state']} while a gateway ran 0.4.0, whose client then got: {after}")
+        raise Bug(
+            f"upgrade finish gave {answer['state']} while a gateway ran the last release, whose client then got: {after}"
+        )
     expect(after, [(1,)], "the gateway's answer after the refusal")
 
 

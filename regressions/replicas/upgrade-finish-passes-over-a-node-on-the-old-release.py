@@ -1,19 +1,17 @@
 """`upgrade finish` succeeds, and says `finished`, while a node still runs 0.3.0.
 
 Promise: operating.md, Restart or upgrade: "The command is refused unless every node answers and runs the new release."
-Trigger: a cluster of 0.3.0 (RELEASED_030) is upgraded, but one machine was forgotten, and starts 0.3.0 again.
+Trigger: a cluster of 0.3.0 is upgraded, but one machine was forgotten, and starts 0.3.0 again.
 Right: `upgrade finish` is refused. The control upgrades that node too, and the command must then succeed.
 
 Status: fixed
 """
 
-import os
-
-from lib import CONTROL, HOME, Cluster, expect, run, until
+from lib import CONTROL, HOME, Cluster, expect, released, run, until
 
 
 def main():
-    old = os.environ["RELEASED_030"]
+    old = released("0.3.0")
     cluster = Cluster(shards=1, memory="512MB", home=old)
     cluster.must("down")
     cluster.home = HOME if CONTROL else old

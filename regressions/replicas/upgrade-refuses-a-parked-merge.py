@@ -2,20 +2,18 @@
 
 Promise: data of 0.1.0 opens as it is; a postponed merge stays `ready` until it is swapped; changes of
 other tables do not affect a merge.
-Trigger: a merge is postponed under 0.1.0 (RELEASED_010 names that checkout). After the upgrade, an unrelated CREATE TABLE
+Trigger: a merge is postponed under 0.1.0. After the upgrade, an unrelated CREATE TABLE
 runs on production, and then `merge swap`.
 Right: the merge swaps. The control leaves the CREATE TABLE out.
 
 Status: fixed
 """
 
-import os
-
-from lib import CONTROL, Cluster, HOME, expect, run
+from lib import CONTROL, HOME, Cluster, expect, released, run
 
 
 def main():
-    cluster = Cluster(memory="512MB", home=os.environ["RELEASED_010"])
+    cluster = Cluster(memory="512MB", home=released("0.1.0"))
     cluster.sql(
         "production",
         "CREATE TABLE charges (id int PRIMARY KEY, cents int)",

@@ -1,7 +1,6 @@
 """After an upgrade from 0.3.0, the copies that a node has tried stay on its heap.
 
 Right: each node soon holds one store for each replica. The control starts with this release, and so has no trial.
-RELEASED_030 names a built release 0.3.0.
 
 Status: fixed
 """
@@ -10,7 +9,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from lib import CONTROL, HOME, Bug, Cluster, expect, run, until
+from lib import CONTROL, HOME, Bug, Cluster, expect, released, run, until
 
 
 def stores(cluster, node):
@@ -21,7 +20,7 @@ def stores(cluster, node):
 
 
 def main():
-    cluster = Cluster(shards=2, memory="512MB", home=HOME if CONTROL else os.environ["RELEASED_030"])
+    cluster = Cluster(shards=2, memory="512MB", home=HOME if CONTROL else released("0.3.0"))
     cluster.sql("production", "CREATE TABLE t (id int PRIMARY KEY, v int)", "INSERT INTO t VALUES (0, 0)")
     cluster.branch("b", "UPDATE t SET v = 1")
     cluster.must("down")

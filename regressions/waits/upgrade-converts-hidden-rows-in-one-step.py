@@ -1,14 +1,13 @@
 """The upgrade from 0.3.0 silences a branch shard while it converts the hidden rows under a key of the branch's own.
 
-RELEASED_030 names a built release 0.3.0. The control leaves the table's key as it is.
+The control leaves the table's key as it is.
 
 Status: open, unchecked
 """
-import os
 import time
 
 import psycopg2
-from lib import CONTROL, HOME, Bug, Cluster, expect, rows, run, until
+from lib import CONTROL, HOME, Bug, Cluster, expect, released, rows, run, until
 
 ROWS, STEP, KEPT = 400_000, 20_000, 1_000
 MOST_SECONDS = 30
@@ -22,7 +21,7 @@ def count(cluster):
 
 
 def main():
-    cluster = Cluster(shards=1, memory="512MB", home=os.environ["RELEASED_030"])
+    cluster = Cluster(shards=1, memory="512MB", home=released("0.3.0"))
     production = cluster.connect()
     rows(production, "CREATE TABLE t (id int PRIMARY KEY, code text NOT NULL)")
     for start in range(0, ROWS + KEPT, STEP):

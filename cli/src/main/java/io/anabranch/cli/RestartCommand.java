@@ -1,11 +1,16 @@
 package io.anabranch.cli;
 
+import io.anabranch.api.ApiException;
 import io.anabranch.api.ClusterStatus;
+import io.anabranch.api.Problem;
 import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.NodeConfig;
+import io.anabranch.base.version.Release;
 import io.anabranch.cli.local.LocalCluster;
 import io.anabranch.cli.local.Monitors;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -24,6 +29,8 @@ import picocli.CommandLine.Parameters;
     name = "restart",
     description = "Restart nodes one at a time, each only while all the others are up.")
 final class RestartCommand extends Subcommand implements Callable<Integer> {
+  private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(5);
+
   @Parameters(paramLabel = "ID", description = "Default: every node.")
   List<String> ids = new ArrayList<>();
 
@@ -46,6 +53,7 @@ final class RestartCommand extends Subcommand implements Callable<Integer> {
     var monitors = new Monitors(config);
     List<NodeConfig> nodes =
         ids.isEmpty() ? config.nodes() : ids.stream().map(config::node).toList();
+    requireVersionOfThisRelease();
     for (NodeConfig node : nodes) {
       ClusterStatus.Node leaving = monitors.status(node);
       monitors.awaitNone(
@@ -62,6 +70,23 @@ final class RestartCommand extends Subcommand implements Callable<Integer> {
     }
     tool.print(monitors.status(), _ -> "Restarted " + nodes.size() + " nodes.");
     return ExitCode.DONE;
+  }
+
+  /** A node of this release would close its folder to the one that such a cluster may still run. */
+  private void requireVersionOfThisRelease() {
+    int version;
+    try {
+      version = tool.client().withPatience(CATALOG_PATIENCE).upgradeStatus().version();
+    } catch (ApiException | ConfigException | UncheckedIOException _) {
+      // A restart needs neither a user's token nor the catalog, which it may be about to mend.
+      return;
+    }
+    if (version < Release.VERSIONS.oldest()) {
+      throw new ApiException(
+          Problem.Kind.REFUSED,
+          "the cluster writes version %d, and release %s works beside %s. First bring every node to the release before this one and run 'anabranch upgrade finish', or stop every node and start them all on this one"
+              .formatted(version, Release.NAME, Release.VERSIONS));
+    }
   }
 
   /**

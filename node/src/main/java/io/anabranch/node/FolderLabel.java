@@ -81,14 +81,17 @@ final class FolderLabel {
 
   /**
    * Returns the node's gate. A folder in a format that this build no longer writes is closed to the
-   * builds that do, but only once the trial has shown that this one reads it.
+   * builds that do. One that predates moves is converted, so the trial must first show that this
+   * build reads it.
    *
    * @param holdsData if false, the node goes on without saving a version, and learns it again
    */
   VersionGate openGate(boolean holdsData, Runnable trial) throws IOException {
     int oldest = Release.VERSIONS.oldest();
-    if (format < oldest) {
+    if (predatesMoves()) {
       trial.run();
+    }
+    if (format < oldest) {
       write(oldest);
     }
     // If the file is lost, the catalog tells the node again.

@@ -35,8 +35,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens a copy of each replica of an earlier release, alone and off the network, so that it reads
- * its state and replays its log. If that fails, the process ends with the folder as it was.
+ * Opens a copy of each replica of a release before 0.4.0, alone and off the network, so that it
+ * reads its state and replays its log. If that fails, the process ends with the folder as it was.
  */
 final class UpgradeTrial {
   private static final Logger LOG = LoggerFactory.getLogger(UpgradeTrial.class);

@@ -2,6 +2,7 @@ package io.anabranch.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.google.common.collect.HashMultiset;
 import io.anabranch.api.config.ClusterConfig;
@@ -169,20 +170,45 @@ class PlacementTest {
 
   @Test
   void aFolderOfAnEarlierReleaseIsClosedToItOnceItHasBeenRead() throws IOException {
-    record Label(int format, NodeId owner, Topology topology) {}
     ClusterConfig config = cluster(1, 3, 3);
     NodeConfig node = config.node("production-shard0");
-    Path file = Files.createDirectories(node.dataDir()).resolve("label");
-    Files.write(
-        file,
-        Wire.encode(Label.class, new Label(1, new NodeId(node.id()), Placement.of(config)))
-            .array());
+    Path file = label(config, node, 1);
     byte[] released = Files.readAllBytes(file);
     try (var data = DataFolder.open(node, Placement.of(config))) {
       data.label().openGate(true, () -> assertThat(file).hasBinaryContent(released));
     }
     assertThat(Wire.decode(Label.class, Bytes.wrap(Files.readAllBytes(file))).format())
-        .isEqualTo(5);
+        .isEqualTo(Release.VERSIONS.oldest());
+  }
+
+  /** The trial knows nothing of moves, and trusts notes that 0.4.0 may have taken wrongly. */
+  @Test
+  void aFolderOfVersion5OpensWithoutTheTrial() throws IOException {
+    ClusterConfig config = cluster(1, 3, 3);
+    NodeConfig node = config.node("production-shard0");
+    label(config, node, 5);
+    try (var data = DataFolder.open(node, Placement.of(config))) {
+      assertThat(data.label().openGate(true, () -> fail("the trial ran")).level())
+          .isEqualTo(VersionGate.Level.of(Release.VERSIONS.oldest()));
+    }
+  }
+
+  @Test
+  void aFolderOfALaterReleaseIsRefused() throws IOException {
+    ClusterConfig config = cluster(1, 3, 3);
+    NodeConfig node = config.node("production-shard0");
+    label(config, node, Release.VERSIONS.newest() + 1);
+    assertThatThrownBy(() -> DataFolder.open(node, Placement.of(config)))
+        .hasMessageContaining("but this version reads format");
+  }
+
+  private record Label(int format, NodeId owner, Topology topology) {}
+
+  private static Path label(ClusterConfig config, NodeConfig node, int format) throws IOException {
+    return Files.write(
+        Files.createDirectories(node.dataDir()).resolve("label"),
+        Wire.encode(Label.class, new Label(format, new NodeId(node.id()), Placement.of(config)))
+            .array());
   }
 
   @Test

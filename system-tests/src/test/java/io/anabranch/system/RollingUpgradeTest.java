@@ -2,85 +2,206 @@ package io.anabranch.system;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.anabranch.base.Folders;
 import io.anabranch.base.version.Release;
 import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Upgrades a cluster under writes to a build with another format, goes back, and finishes. */
+/**
+ * Takes a cluster of the last release to this build and back, under writes and with a backup. A
+ * message or a stored form that lacks its gate fails here.
+ */
 class RollingUpgradeTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  private final LastRelease last = new LastRelease();
+  @AutoClose private final TestCluster cluster = TestCluster.empty();
+  private Payments payments;
+
+  @BeforeEach
+  void startTheLastRelease() throws SQLException {
+    last.ok(cluster, cluster.upArguments(2, 3));
+    payments = new Payments(cluster);
+    cluster.execute(PRODUCTION, "CREATE TABLE schema_migrations (version varchar PRIMARY KEY)");
+    cluster.ok("backup", "start", "--to", cluster.folder().resolve("backup").toString());
+  }
+
+  @AfterEach
+  void noNodeFailedToReadAnother() throws IOException {
+    assertThat(cluster.nodes()).allMatch(NodeStatus::up);
+    for (Path log : Folders.list(cluster.folder().resolve("logs"))) {
+      assertThat(Files.readAllLines(log)).as("%s", log).noneMatch(line -> line.contains(" ERROR "));
+    }
+  }
+
   @Test
-  void nodesGoBackUntilTheUpgradeIsFinished(@TempDir Path classes) throws Exception {
-    var next = new NextBuild(classes);
-    try (var cluster = TestCluster.start(1, 3)) {
-      cluster.execute(PRODUCTION, "CREATE TABLE t (id bigint PRIMARY KEY)");
-      assertThat(state(cluster, "status")).isEqualTo("finished");
-      next.restart(cluster, List.of("production-gateway"));
-      try (var _ = new SteadyWriter(cluster, "t", "INSERT INTO t VALUES (?)")) {
-        String old = cluster.leader("control", 0).id();
-        next.restart(
-            cluster,
-            cluster.nodes().stream()
-                .map(NodeStatus::id)
-                .filter(id -> !id.equals(old) && !id.equals("production-gateway"))
-                .toList());
-        // That makes a node of the next build the leader, whose entries this one must read.
-        cluster.ok("restart", old);
-        cluster.ok("branch", "create", "b");
-        assertThat(state(cluster, "status")).isEqualTo("mixed");
-        try (var browser = Browser.onClusterPage(cluster)) {
-          browser.see("#page", "mixed");
+  void aRollingRestartFeedsTheBranchAndTheUpgradeFinishes() throws Exception {
+    payments.during(() -> {
+      migrate("fed");
+      cluster.ok("restart");
+      assertThat(upgradeState()).isEqualTo("ready");
+      cluster.ok("upgrade", "finish");
+      await().atMost(PATIENCE).until(() -> upgradeState().equals("finished"));
+      merge("fed");
+    });
+    assertBranch("fed");
+    assertBackupIsWhole();
+    assertThat(cluster.ok("upgrade", "status").get("nodes"))
+        .extracting(node -> node.get("version").asInt())
+        .containsOnly(Release.VERSIONS.newest());
+    assertThat(cluster.ok("audit").toString()).contains("upgrade.finish");
+
+    Outcome back = last.run(cluster, List.of("restart", "catalog-1"));
+    assertThat(back.exitCode()).isOne();
+    assertThat(back.toString()).contains("but this version reads format");
+    cluster.up();
+  }
+
+  @Test
+  void newShardNodesWorkUnderTheLastCatalogAndOneGoesBack() throws Exception {
+    payments.during(() -> {
+      cluster.ok("restart", "production-1", "production-3", "branch-2");
+      migrate("first");
+      merge("first");
+      assertErrorsArrive("first");
+      last.ok(cluster, "restart", "production-1");
+      cluster.ok("merge", "revert", "first");
+    });
+    assertBranch("first");
+    assertBackupIsWhole();
+  }
+
+  @Test
+  void aNewCatalogAndGatewaysWorkWithTheLastShardNodes() throws Exception {
+    payments.during(() -> {
+      cluster.ok("restart", "production-gateway", "branch-gateway", "production-2", "branch-1");
+      String old = cluster.leader("control", 0).id();
+      for (NodeStatus node : cluster.nodes()) {
+        if (node.cluster().equals("control") && !node.id().equals(old)) {
+          cluster.ok("restart", node.id());
         }
-        Outcome early = cluster.run("upgrade", "finish");
-        assertThat(early.exitCode()).isEqualTo(3);
-        assertThat(early.toString()).contains(old);
+      }
+      // That makes a node of this build the leader, whose entries the last release must read.
+      last.ok(cluster, "restart", old);
+      assertThat(cluster.leader("control", 0).id()).isNotEqualTo(old);
+      migrate("first");
+      merge("first");
+      assertErrorsArrive("first");
 
-        next.restart(cluster, List.of(old));
-        assertThat(state(cluster, "status")).isEqualTo("ready");
-        cluster.execute("b", "ALTER TABLE t ADD COLUMN note text");
-        cluster.ok("restart", old, "production-1");
-        cluster.merge("b");
-        assertThat(logHasNewFormat(cluster, old)).isFalse();
+      assertThat(upgradeState()).isEqualTo("mixed");
+      Outcome early = cluster.run("upgrade", "finish");
+      assertThat(early.exitCode()).isEqualTo(3);
+      assertThat(early.toString()).contains(old);
+    });
+    assertBranch("first");
+    assertBackupIsWhole();
+    try (var browser = Browser.onClusterPage(cluster)) {
+      browser.see("#page", "mixed");
+    }
+  }
 
-        next.restart(cluster, List.of(old, "production-1"));
-        cluster.ok("upgrade", "finish");
+  @Test
+  void theLastReleaseGoesOnFromAllThatThisBuildStoredBeforeTheFinish() throws Exception {
+    cluster.ok("down");
+    cluster.up();
+    payments.during(() -> {
+      migrate("first");
+      merge("first");
+      migrate("second");
+      cluster.ok("merge", "request", "second");
+      cluster.ok("branch", "create", "past", "--at", Instant.now().toString());
+    });
+    assertBackupIsWhole();
+
+    cluster.killAll();
+    last.ok(cluster, "up");
+    payments.during(() -> merge("second"));
+    assertBranch("first");
+    assertBranch("second");
+    assertBackupIsWhole();
+  }
+
+  /** Makes a branch, and on it a migration that fills and indexes a column of the branch's name. */
+  private void migrate(String branch) throws SQLException {
+    cluster.ok("branch", "create", branch);
+    cluster.execute(
+        branch,
+        "SET anabranch.migration = on",
+        "ALTER TABLE payments ADD %s_cents int GENERATED ALWAYS AS (amount * 100) STORED"
+            .formatted(branch),
+        "CREATE INDEX ON payments (%s_cents)".formatted(branch),
+        "INSERT INTO schema_migrations VALUES ('%s')".formatted(branch));
+  }
+
+  private void merge(String branch) throws SQLException {
+    cluster.ok("merge", "request", branch);
+    cluster.ok("merge", "approve", branch);
+    cluster.ok("merge", "apply", branch);
+    cluster.ok("record-migrations", branch);
+    assertThat(cluster.query(PRODUCTION, "SELECT version FROM schema_migrations")).contains(branch);
+    assertThat(
+            cluster.query(
+                PRODUCTION,
+                "SELECT id FROM payments WHERE %s_cents IS DISTINCT FROM amount * 100"
+                    .formatted(branch)))
+        .isEmpty();
+  }
+
+  /** Each is raised on a shard node, and these accounts are on both shards. */
+  private void assertErrorsArrive(String branch) {
+    for (String database : List.of(PRODUCTION, branch)) {
+      for (int account = 0; account < 4; account++) {
+        assertFails("23505", database, "INSERT INTO accounts VALUES (%d, 0)".formatted(account));
+        assertFails("23502", database, "UPDATE accounts SET balance = NULL WHERE id = " + account);
+        assertFails("23514", database, "UPDATE payments SET amount = 0 WHERE payer = " + account);
+        assertFails("23503", database, "DELETE FROM accounts WHERE id = " + account);
+      }
+    }
+    assertFails("23514", branch, "ALTER TABLE payments ADD CHECK (amount > 99)");
+  }
+
+  private void assertFails(String state, String database, String sql) {
+    assertThatThrownBy(() -> cluster.execute(database, sql), "%s on %s", sql, database)
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).as("%s", e).isEqualTo(state));
+  }
+
+  private void assertBranch(String branch) throws SQLException {
+    cluster.ok("branch", "wait", branch);
+    payments.assertEveryRow(cluster, branch);
+    cluster.ok("branch", "verify", branch);
+  }
+
+  private void assertBackupIsWhole() {
+    Instant now = Instant.now();
+    JsonNode status =
         await()
-            .atMost(Duration.ofMinutes(1))
-            .until(() -> state(cluster, "status").equals("finished"));
-        assertThat(cluster.ok("upgrade", "status").get("nodes"))
-            .extracting(node -> node.get("version").asInt())
-            .containsOnly(Release.VERSIONS.newest() + 1);
-        assertThat(cluster.ok("audit").toString()).contains("upgrade.finish");
-        cluster.ok("merge", "revert", "b");
-        await().atMost(Duration.ofMinutes(1)).until(() -> logHasNewFormat(cluster, old));
-        Outcome back = cluster.run("restart", old);
-        assertThat(back.exitCode()).isOne();
-        assertThat(back.toString()).contains("but this version reads format");
-      }
-    }
+            .atMost(PATIENCE)
+            .until(
+                () -> cluster.ok("backup", "status"),
+                its -> Instant.parse(its.get("latest").asText()).isAfter(now));
+    assertThat(status.path("problem").isTextual()).as("%s", status).isFalse();
+    assertThat(cluster.ok("audit").toString()).doesNotContain("backup.gap");
+    cluster.ok("backup", "verify");
   }
 
-  private static String state(TestCluster cluster, String command) {
-    return cluster.ok("upgrade", command).get("state").asText();
-  }
-
-  private static boolean logHasNewFormat(TestCluster cluster, String node) throws IOException {
-    for (Path file : Folders.list(cluster.folder().resolve("data", node, "catalog/raft/log"))) {
-      if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(NextBuild.NEW_FIELD)) {
-        return true;
-      }
-    }
-    return false;
+  private String upgradeState() {
+    return cluster.ok("upgrade", "status").get("state").asText();
   }
 }

@@ -96,7 +96,8 @@ final class Inbound extends FrameHandler {
           "it speaks only protocol "
               + endpoint.gate().spoken()
               + ", and this node "
-              + hello.versions());
+              + hello.versions()
+              + ". Give both the same release. A cluster that has skipped a release, or an 'upgrade finish', must stop every node for that");
     } else if (hello.layout() != endpoint.layout()) {
       refuse(context, "its cluster file places the shards differently");
     } else if (endpoint.addresses().isRetired(identity)) {

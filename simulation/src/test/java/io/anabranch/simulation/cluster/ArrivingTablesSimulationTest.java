@@ -369,7 +369,7 @@ class ArrivingTablesSimulationTest {
     }
   }
 
-  /** A copy is given up while statements wait. In odd seeds the next copy comes too late. */
+  /** A copy is given up while statements wait. In odd seeds the next copy comes late. */
   private static final class CopyGivenUp implements Consumer<World> {
     private static final List<Function<SqlConnection, Object>> WAITERS =
         List.of(
@@ -419,11 +419,11 @@ class ArrivingTablesSimulationTest {
                               () -> {
                                 String state = outcome(client, work);
                                 world.check(
-                                    state.equals(inTime ? "" : "57P03"),
-                                    "it succeeds if the next copy comes in time",
+                                    state.isEmpty(),
+                                    "it succeeds with the next copy",
                                     WAITERS.indexOf(work),
                                     state);
-                                return Duration.ofNanos(world.nanos() - givenUpAt.getFirst());
+                                return state;
                               }))
                       .toList();
               // The next lender's checkpoint lacks a table that is still to come.
@@ -440,21 +440,18 @@ class ArrivingTablesSimulationTest {
               }
               director.sleep(Duration.ofSeconds(2));
               String state = outcome(client, _ -> open.run("COMMIT"));
-              world.check(state.equals("40001"), "an open transaction is to be run again", state);
+              world.check(state.isEmpty(), "a transaction on a table that has come commits", state);
               if (!inTime) {
-                for (var waiter : waiting) {
-                  Duration waited = director.await(waiter);
-                  world.check(waited.toSeconds() >= 20, "57P03 comes only after 20 s", waited);
-                }
+                director.sleep(Duration.ofSeconds(30));
               }
               held.clear();
               waiting.forEach(director::await);
               var sum =
                   client.insist(Developer.CHANGED, sql -> sql.run("SELECT sum(n) FROM receipts"));
               world.check(
-                  sum.equals(List.of(List.of(inTime ? SUM_OF_WRITES : "0"))),
-                  "a write applies once if it succeeded, and else not at all",
-                  sum);
+                  sum.equals(List.of(List.of(SUM_OF_WRITES))), "each write applies once", sum);
+              var tags = client.insist(Developer.CHANGED, sql -> sql.run("SELECT id FROM tags"));
+              world.check(tags.equals(List.of(List.of("1"))), "its row outlasts the copy", tags);
             });
       }
     }

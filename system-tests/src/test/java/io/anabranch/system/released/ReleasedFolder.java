@@ -1,14 +1,19 @@
 package io.anabranch.system.released;
 
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.anabranch.base.Folders;
+import io.anabranch.testkit.cluster.CommandLine;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import org.postgresql.PGConnection;
 
@@ -51,6 +56,20 @@ record ReleasedFolder(TestCluster cluster) implements AutoCloseable {
           .copyOut("COPY (SELECT * FROM " + table + ") TO STDOUT", text);
     }
     return text.toString().lines().sorted().toList();
+  }
+
+  void assertUserLogsIn() throws IOException, SQLException {
+    var environment = new HashMap<>(cluster.environment());
+    environment.put(
+        "ANABRANCH_TOKEN",
+        new ObjectMapper()
+            .readTree(cluster.folder().resolve("ana.json").toFile())
+            .get("token")
+            .asText());
+    String url = CommandLine.run(environment, List.of("url", PRODUCTION)).output().strip();
+    try (var connection = TestCluster.connect(URI.create(url))) {
+      assertThat(connection.getMetaData().getUserName()).isEqualTo("ana");
+    }
   }
 
   @Override

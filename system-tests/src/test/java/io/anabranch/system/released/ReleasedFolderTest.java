@@ -3,21 +3,9 @@ package io.anabranch.system.released;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.anabranch.base.Folders;
-import io.anabranch.testkit.cluster.CommandLine;
 import io.anabranch.testkit.cluster.TestCluster;
-import java.io.IOException;
-import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,22 +13,47 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Opens folders that the released versions wrote, checks every row, and carries on their work. */
 class ReleasedFolderTest {
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "0.1.0/stopped",
-        "0.1.0/killed",
-        "0.2.0/stopped",
-        "0.2.0/killed",
-        "0.3.0/stopped",
-        "0.3.0/killed"
-      })
-  void opensWholeAndCarriesOn(String name) throws Exception {
+  @ValueSource(strings = {"stopped", "killed"})
+  void of010(String end) throws Exception {
+    opensWholeAndCarriesOn("0.1.0/" + end);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stopped", "killed"})
+  void of020(String end) throws Exception {
+    opensWholeAndCarriesOn("0.2.0/" + end);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stopped", "killed"})
+  void of030(String end) throws Exception {
+    opensWholeAndCarriesOn("0.3.0/" + end);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stopped", "killed"})
+  void of040(String end) throws Exception {
+    opensWholeAndCarriesOn("0.4.0/" + end);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stopped", "killed"})
+  void of050(String end) throws Exception {
+    opensWholeAndCarriesOn("0.5.0/" + end);
+  }
+
+  @Test
+  void of050BeforeItsFinish() throws Exception {
+    opensWholeAndCarriesOn("0.5.0/unfinished");
+  }
+
+  private static void opensWholeAndCarriesOn(String name) throws Exception {
     try (var folder = ReleasedFolder.unpack(name)) {
       TestCluster cluster = folder.cluster();
       cluster.up();
       folder.assertEveryRow();
       assertStates(cluster);
-      assertUserLogsIn(cluster);
+      folder.assertUserLogsIn();
       assertRulesHold(cluster);
       assertThat(cluster.run("merge", "request", "own").json().path("message").asText())
           .contains("rows of accounts before its merge was requested", "--without-rows");
@@ -69,98 +82,6 @@ class ReleasedFolderTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"0.2.0/revertible_stopped", "0.2.0/revertible_killed"})
-  void itsMergesCanStillBeReverted(String name) throws Exception {
-    try (var folder = ReleasedFolder.unpack(name)) {
-      TestCluster cluster = folder.cluster();
-      cluster.up();
-      folder.assertEveryRow();
-      cluster.ok("branch", "verify", "own");
-
-      cluster.ok("merge", "revert", "cents");
-      assertThat(
-              cluster.query(PRODUCTION, "SELECT * FROM prices WHERE id IN (1, 2, 51) ORDER BY 1"))
-          .containsExactly("1|7|note 1", "2|2|note 2", "51|51|none");
-
-      cluster.ok("merge", "revert", "rekeyed");
-      folder.assertRows(PRODUCTION, "stops", PRODUCTION);
-      cluster.ok("branch", "wait", "own");
-      folder.assertRows("own", "stops", "own");
-      cluster.ok("branch", "verify", "own");
-    }
-  }
-
-  /** That version's seeds held all of production's records. */
-  @Test
-  void aSeedThatWasUnderWayEndsAndLeavesNoVerifierOfProduction() throws Exception {
-    try (var folder = ReleasedFolder.unpack("0.1.0/seeding")) {
-      TestCluster cluster = folder.cluster();
-      Path seeds = cluster.folder().resolve("data/branch-1/shard-0/role/seeds");
-      assertThat(seeds).isNotEmptyDirectory();
-      cluster.up();
-      await().atMost(Duration.ofMinutes(1)).until(() -> cluster.run("url", "b").exitCode() == 0);
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .ignoreExceptions()
-          .untilAsserted(() -> folder.assertRows("b", "t", PRODUCTION));
-      await().atMost(Duration.ofMinutes(1)).until(() -> Folders.list(seeds).isEmpty());
-    }
-  }
-
-  /** The mirror knows production's log by a checksum of its bytes. */
-  @Test
-  void changesWithALongEnumAreLoggedAgainInTheSameBytes() throws Exception {
-    try (var folder = ReleasedFolder.unpack("0.3.0/long_enum")) {
-      TestCluster cluster = folder.cluster();
-      cluster.up();
-      folder.assertEveryRow();
-      cluster.ok("merge", "apply", "b");
-      cluster.execute(PRODUCTION, "INSERT INTO t (k) VALUES ('new')");
-      cluster.ok("branch", "wait", "b");
-      assertThat(cluster.query("b", "SELECT * FROM t ORDER BY k"))
-          .containsExactly("v2|v1", "v249|v1", "new|v1");
-    }
-  }
-
-  @Test
-  void aCommitThatKilledThatVersionAtEveryStartIsAppliedWhole() throws Exception {
-    try (var folder = ReleasedFolder.unpack("0.1.0/crashing")) {
-      TestCluster cluster = folder.cluster();
-      cluster.up();
-      assertThat(
-              cluster.query(
-                  PRODUCTION,
-                  "SELECT n, count(*), sum(id) FROM t WHERE words = repeat('w', 2000) GROUP BY n"))
-          .containsExactly("1|20000|200010000");
-      assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t WHERE n + 12 = 13"))
-          .containsExactly("20000");
-      assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t WHERE n + 12 = 12"))
-          .containsExactly("0");
-    }
-  }
-
-  @Test
-  void aFolderThatCannotBeReadStaysOpenToItsOwnRelease() throws Exception {
-    try (var folder = ReleasedFolder.unpack("0.2.0/stopped")) {
-      Path data = folder.cluster().folder().resolve("data/catalog-1");
-      byte[] label = Files.readAllBytes(data.resolve("label"));
-      folder
-          .cluster()
-          .ok(
-              "config",
-              "credentials",
-              folder.cluster().folder().resolve("cluster.toml").toString());
-      // A sound file, with no content, in a format that no release has.
-      Files.write(
-          Files.createDirectories(data.resolve("catalog/state")).resolve("catalog.state"),
-          ByteBuffer.allocate(8).putInt(-1).array());
-      assertThat(folder.cluster().run("start-node", "catalog-1").toString())
-          .contains("catalog-1 exited", "catalog.state");
-      assertThat(data.resolve("label")).hasBinaryContent(label);
-    }
-  }
-
   private static void assertStates(TestCluster cluster) {
     assertThat(cluster.ok("branch", "list").get("branches"))
         .extracting(branch -> branch.get("name").asText() + " " + branch.get("state").asText())
@@ -170,20 +91,6 @@ class ReleasedFolderTest {
         .extracting(misfit -> misfit.at("/key/id").asText())
         .containsExactly("800001");
     cluster.ok("branch", "verify", "own");
-  }
-
-  private static void assertUserLogsIn(TestCluster cluster) throws IOException, SQLException {
-    var environment = new HashMap<>(cluster.environment());
-    environment.put(
-        "ANABRANCH_TOKEN",
-        new ObjectMapper()
-            .readTree(cluster.folder().resolve("ana.json").toFile())
-            .get("token")
-            .asText());
-    String url = CommandLine.run(environment, List.of("url", PRODUCTION)).output().strip();
-    try (var connection = TestCluster.connect(URI.create(url))) {
-      assertThat(connection.getMetaData().getUserName()).isEqualTo("ana");
-    }
   }
 
   private static void assertRulesHold(TestCluster cluster) throws SQLException {

@@ -48,13 +48,17 @@ public final class CommandLine {
   }
 
   public static Outcome run(Map<String, String> environment, List<String> arguments) {
+    return run(prepare(environment, arguments));
+  }
+
+  public static Outcome run(ProcessBuilder command) {
     try {
-      Process process = prepare(environment, arguments).start();
+      Process process = command.start();
       var output = drain(process.getInputStream());
       var errors = drain(process.getErrorStream());
       if (!process.waitFor(PATIENCE)) {
         process.destroyForcibly();
-        throw new AssertionError(arguments + " did not end");
+        throw new AssertionError(command.command() + " did not end");
       }
       return new Outcome(process.exitValue(), output.join(), errors.join());
     } catch (IOException e) {

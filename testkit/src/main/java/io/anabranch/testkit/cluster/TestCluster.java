@@ -68,6 +68,12 @@ public final class TestCluster implements AutoCloseable {
       Map<String, String> variables, int shards, int replicas, String... options) {
     TestCluster cluster = empty();
     cluster.variables.putAll(variables);
+    cluster.ok(cluster.upArguments(shards, replicas, options));
+    return cluster;
+  }
+
+  /** Returns the command that founds this cluster on its own ports. */
+  public String[] upArguments(int shards, int replicas, String... options) {
     var up =
         Stream.of(
             "up",
@@ -76,12 +82,11 @@ public final class TestCluster implements AutoCloseable {
             "--replicas",
             "" + replicas,
             "--port",
-            "" + cluster.ports.first());
+            "" + ports.first());
     if (!List.of(options).contains("--memory")) {
       up = Stream.concat(up, Stream.of("--memory", "768MB"));
     }
-    cluster.ok(Stream.concat(up, Stream.of(options)).toArray(String[]::new));
-    return cluster;
+    return Stream.concat(up, Stream.of(options)).toArray(String[]::new);
   }
 
   /** Unpacks an archive of a cluster's folder, and gives it free ports. {@link #up} starts it. */
@@ -107,7 +112,8 @@ public final class TestCluster implements AutoCloseable {
     return Integer.parseInt(match.group());
   }
 
-  private static TestCluster empty() {
+  /** Returns an empty folder and free ports, with no node. */
+  public static TestCluster empty() {
     try {
       return new TestCluster();
     } catch (IOException e) {
