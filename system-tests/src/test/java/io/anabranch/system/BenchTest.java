@@ -1,8 +1,10 @@
 package io.anabranch.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.bench.workload.Checker;
+import io.anabranch.bench.workload.ClientConnection;
 import io.anabranch.bench.workload.Database;
 import io.anabranch.bench.workload.Dataset;
 import io.anabranch.bench.workload.Ledger;
@@ -11,6 +13,7 @@ import io.anabranch.testkit.Postgres;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,19 @@ class BenchTest {
       var second =
           cluster.ok(Stream.concat(bench.stream(), Stream.of("--reuse")).toArray(String[]::new));
       assertThat(second.at("/check/rows").asLong()).isGreaterThan(first.at("/check/rows").asLong());
+    }
+  }
+
+  @Test
+  void aFailedTransferFailsNoLaterRequest() throws SQLException {
+    try (Postgres postgres = Postgres.start();
+        var session = new ClientConnection(Database.of(postgres.url(), List.of()))) {
+      session.connection().setAutoCommit(false);
+      assertThatThrownBy(() -> session.prepare("SELECT 1 / 0").execute())
+          .hasMessageContaining("division by zero");
+      session.rollBack();
+      assertThat(session.prepare("SELECT 1").execute()).isTrue();
+      assertThat(session.connection().getAutoCommit()).isTrue();
     }
   }
 

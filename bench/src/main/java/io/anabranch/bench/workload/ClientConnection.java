@@ -44,6 +44,19 @@ public final class ClientConnection implements AutoCloseable {
     return statement;
   }
 
+  /** Ends a transaction that has failed, in which the next request would fail too. */
+  public void rollBack() {
+    Connection open = connection;
+    try {
+      if (open != null && !open.getAutoCommit()) {
+        open.rollback();
+        open.setAutoCommit(true);
+      }
+    } catch (SQLException _) {
+      close();
+    }
+  }
+
   /** Returns whether a failure comes from a fault or from overload, so that a retry may succeed. */
   static boolean isPassing(SQLException failure) {
     return Database.isOutcomeUnknown(failure)

@@ -100,7 +100,9 @@ public final class Pacer implements AutoCloseable {
       request.work().run(session);
     } catch (SQLException e) {
       error = e.getSQLState() + " " + e.getMessage();
-      if (!SqlState.INSUFFICIENT_RESOURCES.code().equals(e.getSQLState())) {
+      if (SqlState.INSUFFICIENT_RESOURCES.code().equals(e.getSQLState())) {
+        session.rollBack();
+      } else {
         session.close();
       }
     }

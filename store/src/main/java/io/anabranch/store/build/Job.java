@@ -153,10 +153,11 @@ final class Job {
     }
     Failpoints.reach("build.verified");
     LOG.info(
-        "Built {} trees from {} rows of {}: {} ms to load, {} to catch up, {} to verify",
+        "Built {} trees from {} rows of {} in {}: {} ms to load, {} to catch up, {} to verify",
         build.members().size(),
         build.input().tally().count(),
         build.source(),
+        folder.folder(),
         millis(began, loaded),
         millis(loaded, caughtUp),
         millis(caughtUp, scheduler.nanos()));
