@@ -43,6 +43,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- ./check runs Error Prone in another, beside the tests. -->
     <build.folder>target</build.folder>
+    <!-- ./check narrows this to the files of a change. -->
+    <errorprone.scope>-XepExcludedPaths:none</errorprone.scope>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:StringSplitter:OFF -Xep:JavaDurationGetSecondsToToSeconds:OFF -Xep:AddressSelection:OFF -Xep:BadImport:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone>
   </properties>
 
@@ -219,7 +221,7 @@
                     <arg>-Werror</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.anabranch</arg>
+                    <arg>${errorprone} ${errorprone.scope} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.anabranch</arg>
                   </compilerArgs>
                 </configuration>
               </execution>
@@ -230,7 +232,7 @@
                     <arg>-Werror</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=io.anabranch</arg>
+                    <arg>${errorprone} ${errorprone.scope} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=io.anabranch</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

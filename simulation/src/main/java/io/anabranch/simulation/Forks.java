@@ -77,8 +77,7 @@ final class Forks {
       throws IOException {
     Files.createDirectory(folder);
     Files.write(folder.resolve("seeds"), seeds.stream().map(String::valueOf).toList());
-    // Virtual time cannot be late, so tests that run beside it in real time go first.
-    var command = new ArrayList<>(List.of("nice", "-n", "19"));
+    var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     PASSED_ON.stream()
