@@ -24,7 +24,7 @@ AIMED_AT = {
     "branching": "StorySim|Seed|Arriving|CatchUp|system/(Branch|FedRows|backup/Past)|Misfits|regressions/branches/",
     "gateway": f"{QUERIES}|system/clients/(?!Migration)|Sessions|GatewayLimits|regressions/(access|clients|writes)/",
     "api": "AccessControl|Console|Deployment|MergeRequest|Lifecycle",
-    "catalog": f"{MERGES}|RevertSim|CatalogFailover|system/Branch|Console|AccessControl|Migration|regressions/merges/",
+    "catalog": f"{MERGES}|(Revert|History)Sim|CatalogFailover|system/Branch|Console|AccessControl|Migration|regressions/merges/",
     "node": "faults/|Lifecycle|Deployment|Metrics|Rolling|MovingReplicas|WorkerProcess|regressions/replicas/",
     "bench": "BenchTest|TextsMatchPostgres",
     "cli": "AccessControl|Backfill|Deployment|Lifecycle|MergeLifeCycle|Migration|RollingRestart|regressions/merges/",

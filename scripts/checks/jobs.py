@@ -13,7 +13,8 @@ PRODUCT_OPTIONS = (
     "^regressions/(crashes|waits)/|costly|timeout|jdk-update|ipv6"
     "|^system/(released/|Bench|LargeCommit|LongGateway|RollingRestart|WorkerProcess)|Limits|Upgrade"
 )
-THREE_REPLICAS = r"\.start\(\w+, 3|ReleasedFolder|ReleasedBuild"
+REAL_CLUSTER = "TestCluster|MigrationCase"
+THREE_REPLICAS = r"\b(start|upArguments|super)\(\w+, 3|ReleasedFolder"
 # A class is run as so many jobs, which share its methods. Each starts a cluster, so the methods must stand alone.
 PARTS = {
     "system/CatalogFailoverTest": 2,
@@ -21,10 +22,13 @@ PARTS = {
     "system/DamagedFilesTest": 3,
     "system/MergeLifeCycleTest": 2,
     "system/MovingReplicasTest": 2,
+    "system/RollingUpgradeTest": 4,
     "system/ShardFailoverTest": 2,
     "system/TransactionsMatchPostgresTest": 2,
     "system/edits/RandomBranchesTest": 2,
     "system/edits/ValuesSurviveTest": 2,
+    "system/released/ReleasedFolderTest": 6,
+    "system/released/ReleasedMigrationsTest": 2,
     "simulation/cluster/ArrivingTablesSimulationTest": 3,
 }
 
@@ -76,8 +80,8 @@ def system():
     path = [build / "*", *(entry for entry in class_path("system-tests") if not (build / entry.name).exists())]
     archives = [f"-Danabranch.archive={archive}" for archive in build.glob("*.jsa")]
     for part, selectors, source in classes("system", "system-tests"):
-        brief = "TestCluster" in source and not re.search(PRODUCT_OPTIONS, f"system/{part}")
-        heavy = re.search(THREE_REPLICAS, source) is not None
+        brief = bool(re.search(REAL_CLUSTER, source)) and not re.search(PRODUCT_OPTIONS, f"system/{part}")
+        heavy = bool(re.search(THREE_REPLICAS, source))
         options = [*archives, FIRST_TIER, "-XX:ReservedCodeCacheSize=240m"] if brief else archives
         yield junit("system", part, "system-tests", selectors, options, path, brief_nodes=brief, heavy=heavy)
 

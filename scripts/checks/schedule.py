@@ -20,7 +20,7 @@ JOBS_THAT_REPAY_AN_ARCHIVE = 6
 JUDGES_TIME = "^regressions/waits/|costly|timeout|short-pause|node-outgrows|^system/GatewayLimits"
 CORES_OF_A_TIMED_JOB = 4
 # These have enough seeds to fill any machine. Virtual time cannot be late, so they take what the others leave.
-WIDE = "^simulation/(?!cluster/)|/(Cluster|Key|Revert|Move|CommitOrder|SnapshotWrites|Outage|LostSeed)SimulationTest"
+WIDE = "^simulation/(?!cluster/)|/(Cluster|CommitOrder|History|Key|LostSeed|Move|Outage|Revert|SnapshotWrites)Sim"
 SPARE_TIME = ["nice", "-n", "19"]
 
 
