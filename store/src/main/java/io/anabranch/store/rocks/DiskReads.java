@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells from a store's reads whether they go to the disk. RocksDB cannot say if a block is in the
  * page cache, and reading one that is costs less than a trip to another thread. So a store is cold
- * only while its reads wait for the disk for more than a small part of the time. Any thread.
+ * only while its reads wait for the disk for longer than its quick reads take, and for more than a
+ * small part of the time. Any thread.
  */
 public final class DiskReads implements Residence {
   /** A read from the page cache takes a fifth of this. */
@@ -24,10 +25,11 @@ public final class DiskReads implements Residence {
   /** No wait for a processor is so long, and some file systems do not count their reads. */
   private static final long SURELY_DISK_NANOS = Duration.ofMillis(50).toNanos();
 
-  /** Waits are paid off at one part in so many of the time that passes. */
+  /** Waits are paid off by quick reads, and at one part in so many of the time that passes. */
   private static final int PARTS = 500;
 
   private static final long COLD_DEBT_NANOS = PARTS * Duration.ofMillis(2).toNanos();
+  private static final long HANGING_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MOST_DEBT_NANOS = Duration.ofSeconds(10).toNanos();
   private static final Path THREAD_IO = Path.of("/proc/thread-self/io");
   private static final ThreadLocal<String> LAST_COUNT =
@@ -59,7 +61,8 @@ public final class DiskReads implements Residence {
 
   @Override
   public boolean isCold() {
-    if (cold && paidOffAt.get() - nanos.getAsLong() <= 0) {
+    // A read that hangs has yet to add its wait.
+    if (cold && paidOffAt.get() - nanos.getAsLong() <= 0 && delayNanos() < HANGING_NANOS) {
       cold = false;
     }
     return cold;
@@ -77,14 +80,24 @@ public final class DiskReads implements Residence {
       }
       long now = nanos.getAsLong();
       long took = now - start.nanos;
-      // Asking the kernel costs a tenth of such a read.
-      if (took > SLOW_NANOS
-          && (waited != null || paidOffAt.get() - now < MOST_DEBT_NANOS * 9 / 10)
-          && (usedDisk.getAsBoolean() || took > SURELY_DISK_NANOS)) {
-        owe(now, took);
-        if (waited != null) {
-          waited.run();
-        }
+      ended(now, took, waited);
+    }
+  }
+
+  private void ended(long now, long took, @Nullable Runnable waited) {
+    long debt = paidOffAt.get() - now;
+    if (took <= SLOW_NANOS) {
+      if (debt > 0) {
+        paidOffAt.addAndGet(-PARTS * took);
+      }
+      return;
+    }
+    // Asking the kernel costs a tenth of such a read.
+    boolean matters = waited != null || debt < MOST_DEBT_NANOS * 9 / 10;
+    if (matters && (usedDisk.getAsBoolean() || took > SURELY_DISK_NANOS)) {
+      owe(now, took);
+      if (waited != null) {
+        waited.run();
       }
     }
   }

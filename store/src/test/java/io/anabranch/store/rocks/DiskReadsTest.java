@@ -34,6 +34,20 @@ class DiskReadsTest {
   }
 
   @Test
+  void itEndsOnceMostReadsComeFromThePageCache() {
+    for (int i = 0; i < 100; i++) {
+      read(1, MILLI, 0);
+      read(10, MILLI / 40, 0);
+    }
+    assertThat(reads.isCold()).isTrue();
+    for (int i = 0; i < 100; i++) {
+      read(1, MILLI, 0);
+      read(100, MILLI / 40, 0);
+    }
+    assertThat(reads.isCold()).isFalse();
+  }
+
+  @Test
   void waitsForAProcessorDoNotCount() {
     usedDisk = false;
     read(1_000, 10 * MILLI, 0);
@@ -48,11 +62,12 @@ class DiskReadsTest {
         reads.watch(
             READ,
             () -> {
-              nanos += 200 * MILLI;
+              nanos += 20_000 * MILLI;
+              assertThat(reads.isCold()).isTrue();
               return reads.delayNanos();
             },
             () -> {});
-    assertThat(delay).isEqualTo(200 * MILLI);
+    assertThat(delay).isEqualTo(20_000 * MILLI);
     assertThat(reads.delayNanos()).isZero();
   }
 
