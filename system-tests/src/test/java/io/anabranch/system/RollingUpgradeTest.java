@@ -53,13 +53,15 @@ class RollingUpgradeTest {
   @Test
   void aRollingRestartFeedsTheBranchAndTheUpgradeFinishes() throws Exception {
     payments.during(() -> {
-      migrate("fed");
+      migrateWithHistory("fed");
       cluster.ok("restart");
       assertThat(upgradeState()).isEqualTo("ready");
       cluster.ok("upgrade", "finish");
       await().atMost(PATIENCE).until(() -> upgradeState().equals("finished"));
       merge("fed");
     });
+    cluster.ok("record-migrations", "fed");
+    assertListed(PRODUCTION, "fed");
     assertBranch("fed");
     assertBackupIsWhole();
     assertThat(cluster.ok("upgrade", "status").get("nodes"))
@@ -80,10 +82,13 @@ class RollingUpgradeTest {
       migrate("first");
       merge("first");
       assertErrorsArrive("first");
+      migrateWithHistory("second");
       last.ok(cluster, "restart", "production-1");
       cluster.ok("merge", "revert", "first");
     });
     assertBranch("first");
+    assertBranch("second");
+    assertListed("second", "second");
     assertBackupIsWhole();
   }
 
@@ -103,6 +108,7 @@ class RollingUpgradeTest {
       migrate("first");
       merge("first");
       assertErrorsArrive("first");
+      migrateWithHistory("second");
 
       assertThat(upgradeState()).isEqualTo("mixed");
       Outcome early = cluster.run("upgrade", "finish");
@@ -110,6 +116,8 @@ class RollingUpgradeTest {
       assertThat(early.toString()).contains(old);
     });
     assertBranch("first");
+    assertBranch("second");
+    assertListed("second", "second");
     assertBackupIsWhole();
     try (var browser = Browser.onClusterPage(cluster)) {
       browser.see("#page", "mixed");
@@ -123,8 +131,7 @@ class RollingUpgradeTest {
     payments.during(() -> {
       migrate("first");
       merge("first");
-      migrate("second");
-      cluster.ok("merge", "request", "second");
+      migrateWithHistory("second");
       cluster.ok("branch", "create", "past", "--at", Instant.now().toString());
     });
     assertBackupIsWhole();
@@ -132,6 +139,8 @@ class RollingUpgradeTest {
     cluster.killAll();
     last.ok(cluster, "up");
     payments.during(() -> merge("second"));
+    last.ok(cluster, "record-migrations", "second");
+    assertListed(PRODUCTION, "second");
     assertBranch("first");
     assertBranch("second");
     assertBackupIsWhole();
@@ -145,16 +154,27 @@ class RollingUpgradeTest {
         "SET anabranch.migration = on",
         "ALTER TABLE payments ADD %s_cents int GENERATED ALWAYS AS (amount * 100) STORED"
             .formatted(branch),
-        "CREATE INDEX ON payments (%s_cents)".formatted(branch),
+        "CREATE INDEX ON payments (%s_cents)".formatted(branch));
+  }
+
+  /** Does so as a tool would, which lists what it has run. Such a merge waits for the finish. */
+  private void migrateWithHistory(String branch) throws SQLException {
+    migrate(branch);
+    cluster.execute(
+        branch,
+        "SET anabranch.migration = on",
         "INSERT INTO schema_migrations VALUES ('%s')".formatted(branch));
+  }
+
+  private void assertListed(String database, String migration) throws SQLException {
+    assertThat(cluster.query(database, "SELECT version FROM schema_migrations"))
+        .containsExactly(migration);
   }
 
   private void merge(String branch) throws SQLException {
     cluster.ok("merge", "request", branch);
     cluster.ok("merge", "approve", branch);
     cluster.ok("merge", "apply", branch);
-    cluster.ok("record-migrations", branch);
-    assertThat(cluster.query(PRODUCTION, "SELECT version FROM schema_migrations")).contains(branch);
     assertThat(
             cluster.query(
                 PRODUCTION,

@@ -48,6 +48,10 @@ class ReleasedMigrationsTest {
     assertThat(cluster.query(PRODUCTION, "SELECT dollars FROM orders WHERE cents = 700"))
         .containsExactly("7");
 
+    cluster.ok("upgrade", "finish");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> cluster.ok("upgrade", "status").get("state").asText().equals("finished"));
     cluster.ok("merge", "request", "ran");
     cluster.ok("merge", "approve", "ran");
     cluster.ok("merge", "apply", "ran");
