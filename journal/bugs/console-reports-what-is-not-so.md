@@ -1,6 +1,6 @@
 # The console said things that were not so
 
-**Found by** an independent, model-run trial of 0.5.0's console in Chromium. No data was lost. `ConsoleReportsTest` has a test for each row.
+**Found by** an independent, model-run trial of 0.5.0's console in Chromium. No data was lost. `ConsoleReportsTest` covers each row, and all its tests fail without the fixes.
 
 | what it showed | cause | fix |
 | --- | --- | --- |

@@ -141,16 +141,19 @@ class ConsoleReportsTest {
     browser.click("slow");
     browser.click("Revert");
     var catalog = cluster.leader("control", 0);
-    cluster.kill(cluster.leader(PRODUCTION, 0));
-    browser.click("Confirm");
-    browser.see("#merge .badge", "reverting");
-    cluster.kill(catalog);
-    browser.click("Merges");
-    browser.see("#alert", "The catalog node does not answer");
-    assertThat(browser.text("#alert")).doesNotContain("shown below");
-    // A command is given up after 15 s.
-    Thread.sleep(Duration.ofSeconds(17));
-    cluster.up();
+    try {
+      cluster.kill(cluster.leader(PRODUCTION, 0));
+      browser.click("Confirm");
+      browser.see("#merge .badge", "reverting");
+      cluster.kill(catalog);
+      browser.click("Merges");
+      browser.see("#alert", "The catalog node does not answer");
+      assertThat(browser.text("#alert")).doesNotContain("shown below");
+      // A command is given up after 15 s.
+      Thread.sleep(Duration.ofSeconds(17));
+    } finally {
+      cluster.up();
+    }
     browser.see("#page tr:has(a[href$='/slow']) .badge", "reverted");
     awaitNoAlert();
   }
