@@ -6,6 +6,8 @@ from urllib.parse import parse_qs, unquote, urlparse
 
 from lib import PORT
 
+_request, _writing = threading.local(), threading.Lock()
+
 
 class Store:
     """Serves `location`. Clusters that start later get its keys. Each method gives a status and a body."""
@@ -34,7 +36,10 @@ class Store:
         return (404, b"<Error><Code>NoSuchKey</Code></Error>") if found is None else (200, found)
 
     def put(self, key, body):
-        self.objects[key] = body
+        with _writing:
+            if _request.only_if_free and key in self.objects:
+                return 412, b"<Error><Code>PreconditionFailed</Code></Error>"
+            self.objects[key] = body
         return 200, b""
 
     def listing(self, prefix):
@@ -57,6 +62,7 @@ class _Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         size = int(self.headers.get("Content-Length") or 0)
         sent = self.rfile.read(size)
+        _request.only_if_free = self.headers.get("If-None-Match") == "*"
         code, body = self.server.store.answer(self.command, self.path, sent) if len(sent) == size else (400, b"")
         self.send_response(code)
         self.send_header("Content-Length", str(len(body)))

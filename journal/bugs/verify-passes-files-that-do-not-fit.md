@@ -8,7 +8,7 @@ Found in the project's own records.
 
 **Fix.** `verify` follows that chain with the restore's own code, `SavedLog`, and compares its end with the last index of each generation. The second check finds a log that fits the base, but is not the one whose moments the indexes name. No format changes, so backups of 0.4.0 are checked too.
 
-**What stays.** A restore makes only the first check. From a store that was mixed in that way it can give the other copy's rows, as from [an exact clone's times](exact-clone-spoils-the-backup.md).
+**What stayed.** A restore made only the first check, and could give the other copy's rows. [It now makes both](exact-clones-times-restore-its-rows.md).
 
 **Cost.** One more checksum of each entry that `verify` reads.
 

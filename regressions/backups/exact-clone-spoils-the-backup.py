@@ -1,6 +1,6 @@
 """A clone that nothing tells from its original runs while that is down, and writes into its backup.
 
-The clone is the same folders, so it has the same places. First its store takes only its log files, and later all.
+The clone is the same folders, so it has the same places. First its store takes only its turns and log files, and later all.
 Right: once the original is back, the times that it offers restore to its own rows, and each of the clone's runs is a gap
 in the audit log. In the control no clone runs.
 
@@ -20,7 +20,7 @@ class Choosy(Store):
     takes_indexes = True
 
     def put(self, key, body):
-        if self.takes_indexes or "/log/" in key:
+        if self.takes_indexes or "/log/" in key or "/turns/" in key:
             return super().put(key, body)
         return 403, b"<Error><Code>AccessDenied</Code></Error>"
 

@@ -3,7 +3,7 @@
 The clone is the same folders, so it has the same places. Right: once the original is back, no time restores
 the clone's rows. In the control the original runs in the clone's stead.
 
-Status: open, unchecked
+Status: fixed
 """
 import os
 import shutil
@@ -12,7 +12,7 @@ from lib import CONTROL, PORT, Cluster, expect, run, until
 
 
 def main():
-    cluster = Cluster(shards=1, memory="512MB")
+    cluster = Cluster(shards=1, replicas=int(os.environ.get("REPLICAS", "1")), memory="512MB")
     data, saved, location = (f"{cluster.dir}/{name}" for name in ("data", "original", "backup"))
 
     def latest():

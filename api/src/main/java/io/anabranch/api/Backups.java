@@ -40,8 +40,13 @@ public final class Backups {
    */
   public record Check(long id, boolean finished, long files, List<String> problems) {}
 
-  /** Asks for a restore, to the latest time if none is given. */
-  public record Restore(@Nullable String location, @Nullable String at) {}
+  /**
+   * Asks for a restore, to the latest time if none is given.
+   *
+   * @param abandoned whether that may be of a history which the backup did not go on with
+   */
+  public record Restore(
+      @Nullable String location, @Nullable String at, @Nullable Boolean abandoned) {}
 
   /**
    * How a restore stands.

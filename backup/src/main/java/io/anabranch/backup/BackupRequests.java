@@ -31,8 +31,7 @@ public final class BackupRequests {
   /**
    * Saves the change log from where it was left, through each of some later ends in turn.
    *
-   * @param stray a file that is there already, and whose end the log must pass through too; null
-   *     before version 6
+   * @param stray unused. A catalog of 0.5.0 may send it.
    */
   public record SendLog(
       BackupId backup, long run, LogEnd after, List<LogEnd> ends, @Nullable LogFile stray)
@@ -51,9 +50,19 @@ public final class BackupRequests {
       BackupId backup, long generation, long leastPosition, Generation.@Nullable Base previous)
       implements Order {}
 
-  /** Makes the tables of a moment from a base and the log, and keeps them aside. */
+  /**
+   * Makes the tables of a moment from a base and the log, and keeps them aside.
+   *
+   * @param end where the moment's index says that the log leads; null before version 7
+   */
   public record Rebuild(
-      long restoreId, BackupId backup, long run, Generation.Base base, long stamp, long through)
+      long restoreId,
+      BackupId backup,
+      long run,
+      Generation.Base base,
+      long stamp,
+      long through,
+      @Nullable LogEnd end)
       implements Order {}
 
   /** How an order stands. */
@@ -75,6 +84,8 @@ public final class BackupRequests {
   @WireTag(0xbac012)
   public record Gap(String reason) implements Report {
     public static final Gap LOST_WRITES = new Gap("has lost writes that the backup holds");
+    public static final Gap TRIMMED =
+        new Gap("trimmed its change log before the backup had saved it");
   }
 
   /** The base is saved. */

@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,6 +29,26 @@ public final class DurableFiles {
       move(draft, file);
     } finally {
       Files.deleteIfExists(draft);
+    }
+  }
+
+  /**
+   * Like {@link #write}, but returns false and changes nothing if the file exists. A link is what
+   * also NFS makes only once.
+   */
+  public static boolean create(Path file, byte[] content) throws IOException {
+    Path draft = Files.createTempFile(parent(file), "." + file.getFileName(), DRAFT);
+    try {
+      Files.write(draft, content);
+      sync(draft);
+      Files.createLink(file, draft);
+      return true;
+    } catch (FileAlreadyExistsException _) {
+      return false;
+    } finally {
+      Files.deleteIfExists(draft);
+      // An earlier try may have made the link, and failed here.
+      sync(parent(file));
     }
   }
 

@@ -9,6 +9,7 @@ import io.anabranch.backup.archive.Blob;
 import io.anabranch.backup.archive.Generation;
 import io.anabranch.backup.archive.Index;
 import io.anabranch.backup.archive.IndexFile;
+import io.anabranch.backup.archive.LogEnd;
 import io.anabranch.backup.archive.Names;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.SqlException;
@@ -120,9 +121,15 @@ class RestoreChecksTest {
     archive.put(new Generation(1, Collections.nCopies(shards, new Generation.Base(0, records))));
     var point =
         new Index.Point(1, Instant.EPOCH, Collections.nCopies(shards, 0L), 0, counters, records);
-    var index = new Index(Duration.ZERO, List.of(), List.of(point), version);
+    var index =
+        new Index(
+            Duration.ZERO,
+            Collections.nCopies(shards, new LogEnd(0, null)),
+            List.of(point),
+            version,
+            null);
     var file = IndexFile.of(1, 1, 1, index);
     archive.put(file, index, file);
-    catalog.admin.restore(new Backups.Restore(location, null), _ -> {});
+    catalog.admin.restore(new Backups.Restore(location, null, null), _ -> {});
   }
 }

@@ -26,11 +26,19 @@ final class RestoreCommand extends Subcommand implements Runnable {
           "A time such as 2027-01-08T14:03:10Z, or an age such as 10m. Default: the latest.")
   @Nullable Instant at;
 
+  @Option(
+      names = "--abandoned",
+      description =
+          "Allow a time that a copy of the cluster saved, or the cluster itself before it was put back.")
+  boolean abandoned;
+
   @Override
   public void run() {
     var request =
         new Backups.Restore(
-            BackupCommand.resolve(tool, location), at == null ? null : at.toString());
+            BackupCommand.resolve(tool, location),
+            at == null ? null : at.toString(),
+            abandoned ? true : null);
     Backups.Restoring restored;
     try (var progress = tool.progress()) {
       restored =

@@ -20,10 +20,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -70,11 +68,12 @@ public final class Archive {
 
   /** Makes an empty location a backup. One that has the same owner stays as it is. */
   public void claim(UUID owner, int shards) {
-    if (findLabel().isEmpty() && access("read", "", store::isEmpty)) {
-      write(Names.LABEL, Wire.encode(Label.class, new Label(Label.FORMAT, owner, shards)));
+    if (findLabel().isEmpty()
+        && access("read", "", store::isEmpty)
+        && create(Names.LABEL, Wire.encode(Label.class, new Label(Label.FORMAT, owner, shards)))) {
       return;
     }
-    // A repeat of the same command may have written the label meanwhile.
+    // A repeat of the same command, or another cluster, may have written the label meanwhile.
     requireOwner(
         findLabel()
             .orElseThrow(
@@ -119,8 +118,9 @@ public final class Archive {
         Wire.encode(Generation.class, generation));
   }
 
-  public void put(LogFile file, Bytes entries) {
-    write(file.name(), entries);
+  /** Returns false, and changes nothing, if that file has other entries. */
+  public boolean put(LogFile file, Bytes entries) {
+    return create(file.name(), entries);
   }
 
   /** Adds the newest index, and notes which is the oldest that must stay. */
@@ -233,22 +233,6 @@ public final class Archive {
     return needed;
   }
 
-  /** Returns the furthest of the files that go on from a position of a run's log. */
-  public Optional<LogFile> logBeyond(int shard, long run, long position) {
-    var byEnd = new TreeMap<Long, LogFile>();
-    for (Long end = position; end != null; end = byEnd.higherKey(end)) {
-      list(
-          Names.log(shard) + Names.numbers(run) + "/" + Names.numbers(end + 1) + "-",
-          name -> {
-            List<Long> numbers = Names.numbersIn(Names.log(shard), name);
-            if (numbers.size() == 3) {
-              byEnd.put(numbers.get(2), new LogFile(shard, run, numbers.get(1), numbers.get(2)));
-            }
-          });
-    }
-    return Optional.ofNullable(byEnd.lastEntry()).map(Map.Entry::getValue);
-  }
-
   public void list(String folder, Consumer<String> names) {
     whilePresent(
         "list",
@@ -300,17 +284,41 @@ public final class Archive {
     return find(name).orElseThrow(() -> missing(name));
   }
 
-  private void write(String name, Bytes content) {
-    ByteBuffer stored = ByteBuffer.allocate(content.length() + Long.BYTES);
-    stored.put(content.array()).putLong(checksum(name, content.array(), content.length()));
+  void write(String name, Bytes content) {
+    byte[] stored = withChecksum(name, content);
     whilePresent(
         "write",
         name,
         () -> {
           Failpoints.reach("backup.writing");
-          store.put(name, stored.array());
+          store.put(name, stored);
           return Done.DONE;
         });
+  }
+
+  /** Writes a file unless a sound one has its name. Returns whether it now has this content. */
+  boolean create(String name, Bytes content) {
+    byte[] stored = withChecksum(name, content);
+    Access<Boolean> create =
+        () -> {
+          Failpoints.reach("backup.writing");
+          return store.create(name, stored);
+        };
+    if (whilePresent("write", name, create)) {
+      return true;
+    }
+    Optional<Bytes> there = ifSound(() -> read(name));
+    if (there.isEmpty()) {
+      write(name, content);
+    }
+    return there.orElse(content).equals(content);
+  }
+
+  private static byte[] withChecksum(String name, Bytes content) {
+    return ByteBuffer.allocate(content.length() + Long.BYTES)
+        .put(content.array())
+        .putLong(checksum(name, content.array(), content.length()))
+        .array();
   }
 
   private static long checksum(String name, byte[] content, int length) {
@@ -375,7 +383,7 @@ public final class Archive {
         SqlState.DATA_CORRUPTED, "the file %s in %s is damaged".formatted(name, location));
   }
 
-  SqlException unfitting(String name, String others) {
+  public SqlException unfitting(String name, String others) {
     return new SqlException(
         SqlState.DATA_CORRUPTED,
         "the file %s in %s does not fit %s".formatted(name, location, others));

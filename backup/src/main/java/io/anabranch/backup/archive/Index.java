@@ -13,13 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param age how long the backup had run, by clocks that nobody sets
  * @param saved by shard
  * @param version that the cluster was writing, or null before 6
+ * @param turn the {@link Turn} in which it was written, or null before version 7
  */
 public record Index(
-    Duration age, List<LogEnd> saved, List<Point> points, @Nullable Integer version) {
+    Duration age,
+    List<LogEnd> saved,
+    List<Point> points,
+    @Nullable Integer version,
+    @Nullable Long turn) {
 
   /** Makes one with the version that this cluster writes. */
-  public Index(Duration age, List<LogEnd> saved, List<Point> points) {
-    this(age, saved, points, VersionGate.used());
+  public Index(Duration age, List<LogEnd> saved, List<Point> points, @Nullable Long turn) {
+    this(age, saved, points, VersionGate.used(), turn);
   }
 
   /**

@@ -18,7 +18,7 @@ public record LogEnd(long position, @Nullable Long checksum) {
   }
 
   /** Returns whether another end has a different entry at the same position. */
-  boolean contradicts(LogEnd other) {
+  public boolean contradicts(LogEnd other) {
     return position == other.position && checksum != null && !checksum.equals(other.checksum);
   }
 }

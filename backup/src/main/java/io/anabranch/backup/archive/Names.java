@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The layout of a backup. Only {@link #LATEST} is ever given other content.
+ * The layout of a backup. Only {@link #LATEST} is ever given other content. A name that two writers
+ * could give to different content is written only if it is free.
  *
  * <pre>
  * backup                                 {@link Label}
@@ -24,6 +25,8 @@ import java.util.stream.Collectors;
  * records/GENERATION/HASH                counters, and the catalog's records
  * shard-N/bases/GENERATION/HASH          {@link BaseFiles}, and the pieces that they list
  * shard-N/log/RUN/FIRST-LAST             entries of the change log
+ * turns/NUMBER                           {@link Turn}
+ * abandoned/FIRST-LAST                   says that those turns were of another history
  * </pre>
  */
 public final class Names {
@@ -32,6 +35,8 @@ public final class Names {
   static final String LATEST = "latest";
   static final String MOMENTS = "moments/";
   static final String GENERATIONS = "generations/";
+  static final String TURNS = "turns/";
+  static final String ABANDONED = "abandoned/";
 
   private static final Splitter PARTS = Splitter.onPattern("[/-]");
   private static final Pattern OWN = Pattern.compile("\\d{10,19}([/-]\\d{10,19})*(/[0-9a-f]{64})?");

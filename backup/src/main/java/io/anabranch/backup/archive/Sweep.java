@@ -31,6 +31,13 @@ public record Sweep(Archive archive) {
       sweepBases(shard, kept, unlisted);
       sweepLog(shard, beginnings.getFirst().run(), oldest.bases().get(shard).position());
     }
+    Archive.ifSound(() -> archive.index(beginnings.getFirst()))
+        .map(Index::turn)
+        .ifPresent(first -> {
+          for (String folder : List.of(Names.TURNS, Names.ABANDONED)) {
+            delete(folder, (_, numbers) -> numbers.getLast() < first);
+          }
+        });
     archive.deleteDrafts();
   }
 

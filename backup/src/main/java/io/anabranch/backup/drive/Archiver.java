@@ -58,6 +58,7 @@ public final class Archiver {
   private final BackupHost host;
   private final Upkeep upkeep;
   private final SoleWriter writer;
+  private final Turns turns;
   private final MomentQueue queue;
 
   private volatile @Nullable Coverage coverage;
@@ -85,6 +86,7 @@ public final class Archiver {
     this.host = host;
     this.upkeep = new Upkeep(backup, scheduler, deletions);
     this.writer = new SoleWriter(backup.location(), scheduler);
+    this.turns = new Turns(replicas, host);
     this.queue = new MomentQueue(new MomentMaker(replicas.router(), scheduler), scheduler, host);
     this.savedAtNanos = scheduler.nanos();
   }
@@ -209,7 +211,7 @@ public final class Archiver {
     findForeignIndex(archive)
         .or(() -> findHole(archive))
         .ifPresent(finding -> {
-          salvage(archive);
+          var _ = salvage(archive);
           breakOff(finding);
         });
     // Before any write, since a store that is full takes none.
@@ -222,14 +224,26 @@ public final class Archiver {
         run == null ? List.of(waiting.getLast()) : untilLapse(waiting);
     Run present = run == null ? begin(moments.getFirst().moment()) : run;
     run = present;
+    // Nobody else adds to a run that has no base, so one turn says that it has begun.
+    boolean shared = present.hasBase();
+    if ((shared || !turns.hasTaken(present.id()))
+        && !turns.take(archive, present.id(), LogEnd.allOf(moments.getLast().moment()))) {
+      endRun();
+      resumed = false;
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "another writer has come first in " + backup.location());
+    }
     Optional<String> broken = present.saveLog(moments);
     if (broken.isPresent()) {
       breakOff(broken.get());
       return;
     }
-    present
-        .generationFor(moments.getFirst().moment())
-        .ifPresent(generation -> publish(archive, present, generation, moments));
+    if (shared) {
+      present
+          .generationFor(moments.getFirst().moment())
+          .ifPresent(generation -> publish(archive, present, generation, moments));
+    }
     queue.removeThrough(moments.getLast());
     present.renewBase(
         coverage()
@@ -264,15 +278,20 @@ public final class Archiver {
                 .map(Throwable::getMessage));
   }
 
-  private void breakOff(String reason) {
+  private void endRun() {
     Optional.ofNullable(run).ifPresent(Run::end);
     run = null;
     lastButOne = null;
+  }
+
+  private void breakOff(String reason) {
+    endRun();
     gap = reason + ". No later time can be restored until a new base is whole";
     host.reportGap(reason);
   }
 
-  private void salvage(Archive archive) {
+  /** Reads where the backup stands, and returns why its last run cannot go on here, if so. */
+  private Optional<String> salvage(Archive archive) {
     Coverage held = Coverage.salvage(archive).orElse(null);
     coverage = held;
     if (held != null) {
@@ -280,10 +299,11 @@ public final class Archiver {
       host.skipNumbersThrough(held.beginnings().getLast().generation());
       writer.goesOnFrom(held.newestFile());
     }
+    return turns.takeOver(archive, held == null ? null : held.newestFile().run());
   }
 
   private void resume(Archive archive) {
-    salvage(archive);
+    Optional<String> obstacle = salvage(archive);
     Coverage held = coverage;
     if (held != null && hasBegun()) {
       IndexFile last = held.newestFile();
@@ -292,10 +312,10 @@ public final class Archiver {
           Archive.ifSound(() -> archive.generation(last.generation()));
       if (index == null || generation.isEmpty()) {
         breakOff("the backup's last index or list of bases is missing or damaged");
+      } else if (obstacle.isPresent()) {
+        breakOff(obstacle.get());
       } else {
-        var present = new Run(last.run(), backup, replicas, host, index.saved(), generation.get());
-        present.noteStrays(archive);
-        run = present;
+        run = new Run(last.run(), backup, replicas, host, index.saved(), generation.get());
       }
     }
   }
@@ -323,7 +343,8 @@ public final class Archiver {
         new Index(
             before == null ? Duration.ZERO : before.age().plusNanos(now - savedAtNanos),
             present.saved(),
-            moments.stream().map(entry -> point(archive, generation.id(), entry)).toList());
+            moments.stream().map(entry -> point(archive, generation.id(), entry)).toList(),
+            turns.number());
     var file =
         IndexFile.of(
             generation.id(),

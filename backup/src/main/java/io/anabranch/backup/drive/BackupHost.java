@@ -23,6 +23,9 @@ public interface BackupHost {
   /** Returns a number above all that any leader has given, which no other history gives. */
   long nextNumber();
 
+  /** Returns whether a leader of this very history gave that number. */
+  boolean gave(long number);
+
   /** Makes every later number higher than this one. */
   void skipNumbersThrough(long used);
 

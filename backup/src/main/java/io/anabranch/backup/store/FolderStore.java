@@ -21,9 +21,18 @@ record FolderStore(Path root) implements ObjectStore {
 
   @Override
   public void put(String name, byte[] content) throws IOException {
+    DurableFiles.write(prepare(name), content);
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    return DurableFiles.create(prepare(name), content);
+  }
+
+  private Path prepare(String name) throws IOException {
     Path file = root.resolve(name);
     DurableFiles.createFolder(Objects.requireNonNull(file.getParent()));
-    DurableFiles.write(file, content);
+    return file;
   }
 
   @Override

@@ -12,6 +12,9 @@ public interface ObjectStore {
   /** Writes or replaces an object atomically, and returns once that is durable. */
   void put(String name, byte[] content) throws IOException;
 
+  /** Like {@link #put}, but returns false and changes nothing if the name is taken. */
+  boolean create(String name, byte[] content) throws IOException;
+
   Optional<byte[]> get(String name) throws IOException;
 
   /**

@@ -4,11 +4,13 @@ import io.anabranch.base.Futures;
 import io.anabranch.net.Done;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -18,6 +20,8 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Objects under a prefix of a bucket. */
 public final class S3Store implements ObjectStore {
@@ -58,18 +62,38 @@ public final class S3Store implements ObjectStore {
             .build();
   }
 
+  @Override
+  public void put(String name, byte[] content) throws IOException {
+    call(() -> send(name, content, null));
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    return call(() -> {
+      try {
+        send(name, content, "*");
+        return true;
+      } catch (S3Exception e) {
+        if (e.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED) {
+          throw e;
+        }
+        return false;
+      }
+    });
+  }
+
   /**
    * The client ends a late call by interrupting its thread and closing its socket. With TLS the
    * closing waits for a blocked write, and only a virtual thread's write heeds the interrupt.
    */
-  @Override
-  public void put(String name, byte[] content) throws IOException {
+  private PutObjectResponse send(String name, byte[] content, @Nullable String ifNoneMatch) {
     RequestBody body = RequestBody.fromBytes(content);
-    call(() ->
-        Futures.join(
-            CompletableFuture.supplyAsync(
-                () -> client.putObject(put -> put.bucket(bucket).key(root + name), body),
-                Thread::startVirtualThread)));
+    return Futures.join(
+        CompletableFuture.supplyAsync(
+            () ->
+                client.putObject(
+                    put -> put.bucket(bucket).key(root + name).ifNoneMatch(ifNoneMatch), body),
+            Thread::startVirtualThread));
   }
 
   @Override

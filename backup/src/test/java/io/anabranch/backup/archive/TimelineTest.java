@@ -130,7 +130,8 @@ class TimelineTest {
                 .mapToObj(time ->
                     new Index.Point(
                         time, Instant.ofEpochSecond(time), List.of(position), 0, none, none))
-                .toList());
+                .toList(),
+            null);
     IndexFile file = IndexFile.of(run, ++indexes, run, index);
     archive().put(file, index, file);
     return file;

@@ -13,11 +13,8 @@ import io.anabranch.branching.log.LogRun;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.store.Store;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 
 /** Saves a stretch of the change log, and checks that it is the log that the order knows. */
 record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.SendLog> {
@@ -27,17 +24,7 @@ record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.
   public BackupRequests.Report run(BackupRequests.SendLog order, Store store, Runnable heed) {
     Archive archive = Archive.of(order.backup());
     LogEnd end = order.after();
-    List<LogEnd> ends = new ArrayList<>(order.ends());
-    LogFile stray = order.stray();
-    if (stray != null) {
-      Optional<LogEnd> theirs = endOf(archive, stray, heed);
-      if (theirs.isEmpty()) {
-        return new BackupRequests.Gap("has a damaged file in the backup: " + stray.name());
-      }
-      ends.add(theirs.get());
-      ends.sort(Comparator.comparingLong(LogEnd::position));
-    }
-    Deque<LogEnd> ahead = new ArrayDeque<>(ends);
+    Deque<LogEnd> ahead = new ArrayDeque<>(order.ends());
     while (end.position() < order.through()) {
       heed.run();
       long first = end.position() + 1;
@@ -56,15 +43,6 @@ record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.
     return new BackupRequests.LogSent(end);
   }
 
-  private Optional<LogEnd> endOf(Archive archive, LogFile file, Runnable heed) {
-    return Archive.ifSound(() -> {
-      try (var run = buffers.read(() -> archive.entries(file), Bytes::length, heed)) {
-        LogEntry last = new LogRun(run.value()).entries().getLast();
-        return new LogEnd(last.position(), last.tail().checksum());
-      }
-    });
-  }
-
   /** Saves one file, and takes the ends that it passes from those ahead. */
   private BackupRequests.Report send(
       BackupRequests.SendLog order,
@@ -75,7 +53,7 @@ record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.
     List<LogEntry> entries =
         page.stream().limit(order.through() - after.position()).map(LogEntry::new).toList();
     if (entries.isEmpty()) {
-      return new BackupRequests.Gap("trimmed its change log before the backup had saved it");
+      return BackupRequests.Gap.TRIMMED;
     }
     LogEnd end = after;
     for (LogEntry entry : entries) {
@@ -92,9 +70,9 @@ record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.
         }
       }
     }
-    archive.put(
-        new LogFile(shard, order.run(), after.position() + 1, end.position()),
-        LogRun.of(entries).bytes());
-    return new BackupRequests.LogSent(end);
+    var file = new LogFile(shard, order.run(), after.position() + 1, end.position());
+    return archive.put(file, LogRun.of(entries).bytes())
+        ? new BackupRequests.LogSent(end)
+        : BackupRequests.Gap.LOST_WRITES;
   }
 }

@@ -3,7 +3,9 @@ package io.anabranch.branching.backup;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
+import io.anabranch.backup.archive.LogEnd;
 import io.anabranch.backup.archive.LogFile;
+import io.anabranch.backup.archive.Names;
 import io.anabranch.backup.archive.PatientReads;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -37,8 +40,9 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
     Archive archive = Archive.of(order.backup());
     BaseFiles files = archive.files(host.shard(), order.base());
     Exported exported = Wire.decode(Exported.class, files.tables());
+    LogEnd end = Objects.requireNonNullElse(order.end(), new LogEnd(order.through(), null));
     List<LogFile> log =
-        archive.log(host.shard(), order.run(), order.base().position(), order.through());
+        archive.log(host.shard(), order.run(), order.base().position(), end.position());
 
     Path base = Folders.create(folder.resolve(order.base().manifest().sha256().toString()));
     Folders.list(folder).stream().filter(left -> !left.equals(base)).forEach(Folders::delete);
@@ -64,9 +68,16 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
                 .buffers()
                 .read(() -> reads.read(() -> archive.entries(file)), Bytes::length, heed)) {
           reached =
-              apply(replay, run.value(), reached, order)
+              apply(replay, run.value(), reached, order, end)
                   .orElseThrow(() -> archive.damaged(file.name()));
         }
+      }
+      if (end.contradicts(reached.end())) {
+        throw archive.unfitting(
+            log.isEmpty()
+                ? Names.of(Names.bases(host.shard()), order.base().manifest())
+                : log.getLast().name(),
+            "the index of that time");
       }
       replaying = millis() - opened;
       tables = replay.export(result);
@@ -97,14 +108,14 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
    * nothing if they are damaged.
    */
   private static Optional<SavedLog> apply(
-      Replay replay, Bytes entries, SavedLog from, BackupRequests.Rebuild order) {
+      Replay replay, Bytes entries, SavedLog from, BackupRequests.Rebuild order, LogEnd end) {
     List<LogEvent> events = new ArrayList<>();
     Optional<SavedLog> reached =
         from.past(
             entries,
-            order.through(),
+            end.position(),
             entry -> {
-              if (entry.origin().stamp() <= order.stamp()) {
+              if (entry.position() <= order.through() && entry.origin().stamp() <= order.stamp()) {
                 events.add(entry.event());
               }
             });

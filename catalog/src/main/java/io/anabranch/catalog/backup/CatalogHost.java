@@ -90,6 +90,12 @@ final class CatalogHost implements BackupHost {
   }
 
   @Override
+  public boolean gave(long number) {
+    term.confirm();
+    return term.state().gave(number);
+  }
+
+  @Override
   public void skipNumbersThrough(long used) {
     term.skipNumbersThrough(HistoryId.countOf(used));
   }

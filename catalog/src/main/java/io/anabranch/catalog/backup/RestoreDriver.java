@@ -10,14 +10,17 @@ import io.anabranch.backup.archive.Generation;
 import io.anabranch.backup.archive.Index;
 import io.anabranch.backup.archive.IndexFile;
 import io.anabranch.backup.archive.Label;
+import io.anabranch.backup.archive.LogEnd;
 import io.anabranch.backup.archive.Names;
 import io.anabranch.backup.archive.PatientReads;
 import io.anabranch.backup.archive.Timeline;
+import io.anabranch.backup.archive.TurnFiles;
 import io.anabranch.backup.drive.Replicas;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.UserPublisher;
 import io.anabranch.catalog.state.CatalogState;
@@ -147,7 +150,14 @@ public final class RestoreDriver {
     Timeline timeline = Timeline.read(archive);
     Timeline.Choice choice =
         restore.wanted() == null ? timeline.latest() : timeline.at(restore.wanted());
-    Optional.ofNullable(archive.index(choice.file()).version()).ifPresent(this::requireVersion);
+    Index index = archive.index(choice.file());
+    Optional.ofNullable(index.version()).ifPresent(this::requireVersion);
+    if (!restore.takesAbandoned() && new TurnFiles(archive).isAbandoned(index)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s is of an abandoned history: the cluster that wrote the backup afterwards never had it. A copy of that cluster saved it, or the cluster itself before it was put back. Choose another time, or add --abandoned if you want those rows"
+              .formatted(choice.point().time()));
+    }
     return new Restore.Rebuilding(label.owner(), choice);
   }
 
@@ -190,6 +200,8 @@ public final class RestoreDriver {
         Wire.decode(
             Index.Counters.class, reads.read(() -> archive.blob(Names.RECORDS, point.counters())));
     List<Generation.Base> bases = reads.read(() -> archive.generation(file.generation())).bases();
+    List<LogEnd> ends = reads.read(() -> archive.index(file)).saved();
+    boolean checked = VersionGate.allows(7);
     Optional.ofNullable(records.schemaHeapBytes())
         .flatMap(leader.schemaLimit()::refusalOfRestored)
         .ifPresent(reason -> {
@@ -203,7 +215,8 @@ public final class RestoreDriver {
                 file.run(),
                 bases.get(shard),
                 point.stamp(),
-                point.positions().get(shard));
+                point.positions().get(shard),
+                checked ? ends.get(shard) : null);
     // A replica that was done early may have lost its disk since, and no peer gives it these
     // tables.
     var waited = new AtomicBoolean();

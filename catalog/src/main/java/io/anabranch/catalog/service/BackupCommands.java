@@ -11,6 +11,7 @@ import io.anabranch.backup.archive.BackupId;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.backup.BackupDuty;
 import io.anabranch.catalog.backup.RestoreDriver;
 import io.anabranch.catalog.drive.Leader;
@@ -170,6 +171,8 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
   private long restore(Caller caller, Backups.Restore request) {
     Location location = location(request.location());
     Instant wanted = request.at() == null ? null : Guards.time(request.at());
+    // An earlier version cannot restore any time that is known to be abandoned.
+    boolean abandoned = Boolean.TRUE.equals(request.abandoned()) && VersionGate.allows(7);
     return caller.once(
         leader.term(),
         draft -> {
@@ -180,7 +183,8 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
                   .restoring()
                   .filter(present ->
                       present.location().equals(location)
-                          && Objects.equals(present.wanted(), wanted));
+                          && Objects.equals(present.wanted(), wanted)
+                          && present.takesAbandoned() == abandoned);
           if (same.isPresent()) {
             return same.get().id();
           }
@@ -193,9 +197,16 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
                   location,
                   wanted,
                   new Restore.Choosing(),
-                  caller.user());
+                  caller.user(),
+                  abandoned ? true : null);
           draft.add(new Edit.PutBackups(draft.state().backups().with(restore)));
-          audit(draft, caller, "restore.start", location + (wanted == null ? "" : " at " + wanted));
+          audit(
+              draft,
+              caller,
+              "restore.start",
+              location
+                  + (wanted == null ? "" : " at " + wanted)
+                  + (abandoned ? ", even if abandoned" : ""));
           return restore.id();
         });
   }

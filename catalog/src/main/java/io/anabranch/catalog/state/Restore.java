@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param wanted null for the latest time
  * @param requester as they were then, since the backup may give that name another token
+ * @param abandoned true if it may take a time of an abandoned history, and otherwise null
  */
 public record Restore(
     long id,
@@ -24,7 +25,8 @@ public record Restore(
     Location location,
     @Nullable Instant wanted,
     Stage stage,
-    @Nullable User requester) {
+    @Nullable User requester,
+    @Nullable Boolean abandoned) {
   /** How far it has come. */
   public sealed interface Stage {}
 
@@ -55,7 +57,11 @@ public record Restore(
   public record Failed(Failure failure) implements Stage {}
 
   public Restore with(Stage next) {
-    return new Restore(id, user, location, wanted, next, requester);
+    return new Restore(id, user, location, wanted, next, requester, abandoned);
+  }
+
+  public boolean takesAbandoned() {
+    return abandoned != null;
   }
 
   public boolean isUnderWay() {

@@ -136,7 +136,14 @@ class BackupLifeTest {
     Instant after = Waits.saved(CLUSTER);
 
     CLUSTER.ok("backup", "verify");
-    assertThat(restored(before, "b")).containsExactly("1", "2");
+    // Nothing tells those times from a clone's, so they must be asked for.
+    try (var restored = TestCluster.start(1, 1)) {
+      var refusal = restored.run("restore", "--from", location, "--at", before.toString());
+      assertThat(refusal.toString()).contains("exitCode=3", "abandoned history");
+      restored.ok("restore", "--from", location, "--at", before.toString(), "--abandoned");
+      assertThat(restored.query(PRODUCTION, "SELECT id FROM b ORDER BY id"))
+          .containsExactly("1", "2");
+    }
     assertThat(restored(after, "b")).containsExactly("3");
   }
 

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,19 @@ class ObjectStoreTest {
     }
   }
 
+  private static void requireOneWinner(ObjectStore store, String name) throws IOException {
+    List<Future<Boolean>> tries;
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      tries =
+          IntStream.range(0, 8)
+              .mapToObj(
+                  writer -> threads.submit(() -> store.create(name, new byte[] {(byte) writer})))
+              .toList();
+    }
+    assertThat(IntStream.range(0, 8).filter(writer -> tries.get(writer).resultNow()))
+        .containsExactly((int) store.get(name).orElseThrow()[0]);
+  }
+
   private static void check(ObjectStore store) throws IOException {
     assertThat(store.isEmpty()).isTrue();
     assertThat(store.get("a/0/0")).isEmpty();
@@ -49,6 +64,10 @@ class ObjectStoreTest {
     }
     store.put("ab", new byte[] {1});
     store.put("ab", new byte[] {2});
+    assertThat(store.create("ab", new byte[] {3})).isFalse();
+    for (int race = 0; race < 20; race++) {
+      requireOneWinner(store, "turns/" + race);
+    }
     store.delete("a/0/0");
     store.delete("a/0/0");
 

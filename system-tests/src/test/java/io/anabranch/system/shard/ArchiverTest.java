@@ -15,6 +15,8 @@ import io.anabranch.backup.archive.LogFile;
 import io.anabranch.backup.archive.Names;
 import io.anabranch.backup.archive.ReadBack;
 import io.anabranch.backup.archive.Timeline;
+import io.anabranch.backup.archive.Turn;
+import io.anabranch.backup.archive.TurnFiles;
 import io.anabranch.backup.drive.Archiver;
 import io.anabranch.backup.drive.BackupHost;
 import io.anabranch.backup.drive.Coverage;
@@ -33,10 +35,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +73,11 @@ class ArchiverTest extends ShardsFixture {
     }
 
     @Override
+    public boolean gave(long number) {
+      return !foreignNumbers.contains(number);
+    }
+
+    @Override
     public void skipNumbersThrough(long used) {}
 
     @Override
@@ -84,6 +94,7 @@ class ArchiverTest extends ShardsFixture {
 
   @RegisterExtension static final NewestVersion VERSION = new NewestVersion();
 
+  private final Set<Long> foreignNumbers = ConcurrentHashMap.newKeySet();
   private Host host = new Host();
   private Path store;
   private BackupId backup;
@@ -224,6 +235,87 @@ class ArchiverTest extends ShardsFixture {
   }
 
   @Test
+  void aRunGetsNoMoreLogOnceACloneHasTakenItsTurn() {
+    drive();
+    IndexFile before = archiver.coverage().orElseThrow().newestFile();
+    LogEnd fork = logEnd();
+    foreignNumbers.add(takeNextTurn(before.run(), new LogEnd(fork.position() + 1, 7L)));
+    t.insert(0, 3, 30).count(session);
+    t.insert(0, 4, 40).count(session);
+
+    shards.until(() -> !host.gaps.isEmpty());
+    shards.until(() -> archiver.coverage().orElseThrow().newestFile().run() > before.run());
+
+    assertThat(host.gaps).singleElement().asString().contains("lost writes", "--abandoned");
+    Archive archive = Archive.of(backup);
+    assertThatThrownBy(() -> archive.log(0, before.run(), fork.position(), fork.position() + 1))
+        .hasMessageContaining("is missing");
+    assertThat(Timeline.read(archive).files())
+        .noneMatch(file -> new TurnFiles(archive).isAbandoned(archive.index(file)));
+  }
+
+  @Test
+  void theTimesOfEveryLeaderOfACloneAreAbandonedAndNoOthers() throws IOException {
+    Archive archive = Archive.of(backup);
+    drive();
+    stopAndWait();
+    long lastOwn = Timeline.read(archive).files().getLast().number();
+    long forkNumber = host.numbers.get();
+    save(0, "fork");
+    for (int leader = 0; leader < 2; leader++) {
+      t.insert(0, 3 + leader, 0).count(shards.session());
+      drive();
+      stopAndWait();
+    }
+    long lastOfClone = Timeline.read(archive).files().getLast().number();
+    LongStream.rangeClosed(forkNumber + 1, host.numbers.get()).forEach(foreignNumbers::add);
+    putBack(0, "fork");
+
+    drive();
+
+    assertThat(lastOfClone).isGreaterThan(lastOwn + 1);
+    assertThat(Timeline.read(archive).files())
+        .allSatisfy(file ->
+            assertThat(new TurnFiles(archive).isAbandoned(archive.index(file)))
+                .isEqualTo(file.number() > lastOwn && file.number() <= lastOfClone));
+  }
+
+  @Test
+  void theOriginalTakesBackWhatACloneFromOlderDisksAbandoned() throws IOException {
+    Archive archive = Archive.of(backup);
+    save(0, "older");
+    t.insert(0, 3, 30).count(shards.session());
+    drive();
+    stopAndWait();
+    IndexFile original = Timeline.read(archive).files().getLast();
+    long forkNumber = host.numbers.get();
+    save(0, "original");
+
+    LongStream.rangeClosed(1, forkNumber).forEach(foreignNumbers::add);
+    putBack(0, "older");
+    drive();
+    stopAndWait();
+    IndexFile clone = Timeline.read(archive).files().getLast();
+    assertThat(new TurnFiles(archive).isAbandoned(archive.index(original))).isTrue();
+
+    foreignNumbers.clear();
+    LongStream.rangeClosed(forkNumber + 1, host.numbers.get()).forEach(foreignNumbers::add);
+    putBack(0, "original");
+    drive();
+
+    assertThat(new TurnFiles(archive).isAbandoned(archive.index(original))).isFalse();
+    assertThat(new TurnFiles(archive).isAbandoned(archive.index(clone))).isTrue();
+  }
+
+  /** Stops right after an index, so that no round is under way. */
+  private void stopAndWait() {
+    lastIndex = archiver.coverage().orElseThrow().newestFile().number() + 1;
+    shards.until(() -> !host.isWanted());
+    stopBackup();
+    lastIndex = Long.MAX_VALUE;
+  }
+
+  @Test
   void soundFilesOfTwoHistoriesDoNotPassForOneBackup() throws IOException {
     Archive archive = Archive.of(backup);
     LogEnd fork = logEnd();
@@ -239,7 +331,7 @@ class ArchiverTest extends ShardsFixture {
     LogEnd end = logEnd();
     Blob none = archive.put(Names.RECORDS, 1, Bytes.EMPTY);
     var point = new Index.Point(1, Instant.now(), List.of(end.position()), 0, none, none);
-    var index = new Index(Duration.ZERO, List.of(end), List.of(point));
+    var index = new Index(Duration.ZERO, List.of(end), List.of(point), null);
     IndexFile file = IndexFile.of(1, 1, 1, index);
     archive.put(file, index, file);
     archive.put(new Generation(1, List.of(common)));
@@ -248,7 +340,18 @@ class ArchiverTest extends ShardsFixture {
         .asString()
         .contains(file.name(), "does not fit the base and the log of shard 0");
 
-    carryOut(new BackupRequests.SendLog(backup, 1, fork, List.of(end), null));
+    try (var empty = new Shards(folder.resolve("empty"))) {
+      var restore =
+          new BackupRequests.Rebuild(1, backup, 1, common, Long.MAX_VALUE, end.position() - 1, end);
+      assertThatThrownBy(() -> carryOut(empty, restore))
+          .hasMessageContainingAll("shard-0/log/", "does not fit the index");
+    }
+
+    var own = new BackupRequests.SendLog(backup, 1, fork, List.of(end), null);
+    assertThat(carryOut(own)).isEqualTo(BackupRequests.Gap.LOST_WRITES);
+    assertThat(new ReadBack(archive, SavedLog::at).run()).as("nothing is overwritten").hasSize(1);
+    Files.delete(store.resolve(new LogFile(0, 1, fork.position() + 1, end.position()).name()));
+    carryOut(new BackupRequests.SendLog(backup, 1, fork, List.of(end, end), null)); // A new order.
     assertThat(new ReadBack(archive, SavedLog::at).run()).isEmpty();
 
     archive.put(new Generation(1, List.of(foreign)));
@@ -269,6 +372,11 @@ class ArchiverTest extends ShardsFixture {
   }
 
   private BackupRequests.Report carryOut(BackupRequests.Order order) {
+    return carryOut(shards, order);
+  }
+
+  private static BackupRequests.Report carryOut(Shards shards, BackupRequests.Order order) {
+    shards.leader(0);
     var replicas = new Replicas(shards.catalog, shards.scheduler, shards::replicas);
     NodeId sender = shards.replicas(0).getFirst();
     shards.until(() ->
@@ -290,9 +398,26 @@ class ArchiverTest extends ShardsFixture {
     LogEnd after = held.newest().saved().getFirst();
     t.insert(0, row, 0).count(shards.session());
     long run = held.newestFile().run();
-    assertThat(carryOut(new BackupRequests.SendLog(backup, run, after, List.of(logEnd()), null)))
+    LogEnd end = logEnd();
+    takeNextTurn(run, end);
+    assertThat(carryOut(new BackupRequests.SendLog(backup, run, after, List.of(end), null)))
         .isInstanceOf(BackupRequests.LogSent.class);
-    return archive.logBeyond(0, run, after.position()).orElseThrow();
+    return archive.log(0, run, after.position(), end.position()).getLast();
+  }
+
+  /**
+   * Takes it as another leader would, whose shard 0 has this end, and returns that one's number.
+   */
+  private long takeNextTurn(long run, LogEnd end) {
+    var turns = new TurnFiles(Archive.of(backup));
+    long writer = host.nextNumber();
+    shards.until(() -> {
+      Turn last = turns.find(turns.last()).orElseThrow();
+      List<LogEnd> ends = new ArrayList<>(last.ends());
+      ends.set(0, end);
+      return turns.take(new Turn(last.number() + 1, writer, last.number() + 1, run, ends));
+    });
+    return writer;
   }
 
   @Test

@@ -49,6 +49,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Strikes a running backup's store so many calls after it has recovered from the last blow, under
@@ -56,6 +57,8 @@ import org.junit.jupiter.api.Test;
  * pauses are shortened, and times stay real.
  */
 class FaultyStoreTest extends ShardsFixture {
+  @RegisterExtension static final NewestVersion VERSION = new NewestVersion();
+
   private static final int HASTE = 40;
   private static final int CALLS_OF_A_ROUND = 90;
   private static final int STRIDE = Integer.getInteger("stride", 19);
@@ -83,6 +86,11 @@ class FaultyStoreTest extends ShardsFixture {
     @Override
     public long nextNumber() {
       return numbers.incrementAndGet();
+    }
+
+    @Override
+    public boolean gave(long number) {
+      return true;
     }
 
     @Override
@@ -263,12 +271,18 @@ class FaultyStoreTest extends ShardsFixture {
     long id = numbers.incrementAndGet();
     var order =
         new BackupRequests.Rebuild(
-            id, backup, choice.file().run(), base, point.stamp(), point.positions().getFirst());
+            id,
+            backup,
+            choice.file().run(),
+            base,
+            point.stamp(),
+            point.positions().getFirst(),
+            archive.index(choice.file()).saved().getFirst());
     var orders = new Replicas(empty().catalog, shards.scheduler, shards::replicas);
     NodeId node = shards.replicas(0).getFirst();
     shards.until(() -> orders.ask(node, 0, order) instanceof BackupRequests.Rebuilt);
 
-    var stale = new BackupRequests.Rebuild(id - 1, backup, order.run(), base, 0, 0);
+    var stale = new BackupRequests.Rebuild(id - 1, backup, order.run(), base, 0, 0, null);
     assertThatThrownBy(() -> orders.ask(node, 0, stale)).hasMessageContaining("a later restore");
 
     // One write is made at a time, and each moment is begun after the one before it.

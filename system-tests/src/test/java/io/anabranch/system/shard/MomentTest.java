@@ -165,7 +165,15 @@ class MomentTest extends ShardsFixture {
     try (var empty = new Shards(folder.resolve("empty"))) {
       assertThat(
               carryOut(
-                  empty, new BackupRequests.Rebuild(1, backup, 1, base, moment.stamp(), through)))
+                  empty,
+                  new BackupRequests.Rebuild(
+                      1,
+                      backup,
+                      1,
+                      base,
+                      moment.stamp(),
+                      through,
+                      LogEnd.allOf(moment).getFirst())))
           .isEqualTo(new BackupRequests.Rebuilt(shards.schema(), 3, null));
     }
   }
