@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -249,6 +250,16 @@ public final class Archive {
         name,
         () -> {
           store.delete(name);
+          return Done.DONE;
+        });
+  }
+
+  void eraseVersions(String prefix, Predicate<String> names) {
+    access(
+        "erase the old versions of",
+        prefix,
+        () -> {
+          store.eraseVersions(prefix, names);
           return Done.DONE;
         });
   }

@@ -1,19 +1,30 @@
 package io.anabranch.backup.archive;
 
+import io.anabranch.base.SqlException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes what no kept generation needs. A new base takes over pieces only from the newest finished
  * one and from later ones, so what is unused here stays unused, and a sweep is safe however late it
- * runs.
+ * runs. In a bucket with versions it erases those of the same files, and leaves the others, which
+ * may undo somebody's accident. Each is for one use.
  */
-public record Sweep(Archive archive) {
+public final class Sweep {
+  private final Archive archive;
+  private @Nullable SqlException unerased;
+
+  public Sweep(Archive archive) {
+    this.archive = archive;
+  }
+
   /** Takes the first index of each generation that stays, oldest first. */
   public void keep(List<IndexFile> beginnings) {
     List<Generation> kept =
@@ -23,6 +34,8 @@ public record Sweep(Archive archive) {
     Timeline.read(archive).files().stream()
         .filter(file -> file.generation() < oldest.id())
         .forEach(file -> archive.delete(file.name()));
+    erase(Names.MOMENTS, own(Names.MOMENTS, (_, numbers) -> numbers.getFirst() < oldest.id()));
+    erase(Names.LATEST, Names.LATEST::equals);
     List<Generation> unlisted = unlisted(kept);
     for (String folder : List.of(Names.RECORDS, Names.GENERATIONS)) {
       delete(folder, (_, numbers) -> numbers.getFirst() < oldest.id());
@@ -39,6 +52,12 @@ public record Sweep(Archive archive) {
           }
         });
     archive.deleteDrafts();
+    if (unerased != null) {
+      throw new SqlException(
+          unerased.state(),
+          "the bucket keeps versions, so deleted rows stay there and nothing is freed until the nodes may list and delete those: "
+              + unerased.getMessage());
+    }
   }
 
   /**
@@ -82,13 +101,33 @@ public record Sweep(Archive archive) {
   }
 
   private void delete(String folder, BiPredicate<String, List<Long>> unused) {
+    Predicate<String> expired = own(folder, unused);
     archive.list(
         folder,
         name -> {
-          List<Long> numbers = Names.numbersIn(folder, name);
-          if (!numbers.isEmpty() && unused.test(name, numbers)) {
+          if (expired.test(name)) {
             archive.delete(name);
           }
         });
+    erase(folder, expired);
+  }
+
+  /** Selects only among the names that a backup gives. */
+  private static Predicate<String> own(String folder, BiPredicate<String, List<Long>> selected) {
+    return name -> {
+      List<Long> numbers = Names.numbersIn(folder, name);
+      return !numbers.isEmpty() && selected.test(name, numbers);
+    };
+  }
+
+  /** A refusal stops no deletion, after which the bucket's own rules may still free the space. */
+  private void erase(String prefix, Predicate<String> expired) {
+    try {
+      if (unerased == null) {
+        archive.eraseVersions(prefix, expired);
+      }
+    } catch (SqlException e) {
+      unerased = e;
+    }
   }
 }

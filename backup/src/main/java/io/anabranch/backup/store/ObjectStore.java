@@ -3,6 +3,7 @@ package io.anabranch.backup.store;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Named objects that are written whole. Names have {@code /} between their parts. Methods block,
@@ -25,6 +26,12 @@ public interface ObjectStore {
 
   /** Removes an object, if it exists. */
   void delete(String name) throws IOException;
+
+  /**
+   * Frees what the store still keeps of some deleted or replaced objects, if it keeps anything.
+   * Present objects stay.
+   */
+  default void eraseVersions(String prefix, Predicate<String> names) throws IOException {}
 
   /** Removes what writes that ended long ago in a crash have left, if they leave anything. */
   default void deleteDrafts() throws IOException {}

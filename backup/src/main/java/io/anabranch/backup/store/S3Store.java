@@ -8,7 +8,9 @@ import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -30,6 +32,9 @@ public final class S3Store implements ObjectStore {
   private final S3Client client;
   private final String bucket;
   private final String root;
+
+  /** Whether an answer has named a version. Only such a bucket is asked for its versions. */
+  private volatile boolean versioned;
 
   /** Takes the keys from the node's environment, and looks nowhere else. */
   S3Store(Location.S3 location) {
@@ -100,10 +105,9 @@ public final class S3Store implements ObjectStore {
   public Optional<byte[]> get(String name) throws IOException {
     return call(() -> {
       try {
-        return Optional.of(
-            client
-                .getObjectAsBytes(get -> get.bucket(bucket).key(root + name))
-                .asByteArrayUnsafe());
+        var object = client.getObjectAsBytes(get -> get.bucket(bucket).key(root + name));
+        noteVersion(object.response().versionId());
+        return Optional.of(object.asByteArrayUnsafe());
       } catch (NoSuchKeyException _) {
         return Optional.empty();
       }
@@ -123,7 +127,38 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public void delete(String name) throws IOException {
-    call(() -> client.deleteObject(delete -> delete.bucket(bucket).key(root + name)));
+    noteVersion(
+        call(() -> client.deleteObject(delete -> delete.bucket(bucket).key(root + name)))
+            .versionId());
+  }
+
+  /** The marks of deletions go last, since an object would be back without its mark. */
+  @Override
+  public void eraseVersions(String prefix, Predicate<String> names) throws IOException {
+    if (!versioned) {
+      return;
+    }
+    BiConsumer<String, String> erase =
+        (key, version) -> {
+          if (names.test(key.substring(root.length()))) {
+            client.deleteObject(delete -> delete.bucket(bucket).key(key).versionId(version));
+          }
+        };
+    call(() -> {
+      var listing =
+          client.listObjectVersionsPaginator(list -> list.bucket(bucket).prefix(root + prefix));
+      listing.versions().stream()
+          .filter(version -> Boolean.FALSE.equals(version.isLatest()))
+          .forEach(version -> erase.accept(version.key(), version.versionId()));
+      listing.deleteMarkers().forEach(mark -> erase.accept(mark.key(), mark.versionId()));
+      return Done.DONE;
+    });
+  }
+
+  private void noteVersion(@Nullable String version) {
+    if (version != null) {
+      versioned = true;
+    }
   }
 
   /**

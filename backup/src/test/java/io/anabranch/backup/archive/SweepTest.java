@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +38,23 @@ class SweepTest {
     new Sweep(archive).keep(List.of(all.get(1), all.get(3)));
     assertThat(folder.resolve("shard-0/bases/0000000001")).doesNotExist();
     assertThat(folder.resolve("shard-0/bases/0000000003")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void versionsThatCannotBeErasedAreReportedAndStopNoDeletion() {
+    List<IndexFile> all = List.of(add(1), add(2));
+    Failpoints.listen(point -> {
+      if (point.startsWith("backup.erase")) {
+        throw new SqlException(SqlState.IO_ERROR, "Access Denied");
+      }
+    });
+    try {
+      assertThatThrownBy(() -> new Sweep(archive).keep(List.of(all.getLast())))
+          .hasMessageContainingAll("the bucket keeps versions", "Access Denied");
+    } finally {
+      Failpoints.listen(null);
+    }
+    assertThat(folder.resolve("shard-0/bases/0000000001")).doesNotExist();
   }
 
   @Test

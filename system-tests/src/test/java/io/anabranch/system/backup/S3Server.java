@@ -34,18 +34,22 @@ final class S3Server implements AutoCloseable {
   S3Server(Path folder) throws IOException {
     this.folder = folder;
     start();
-    try (S3Client client =
-        S3Client.builder()
-            .endpointOverride(URI.create(endpoint))
-            .forcePathStyle(true)
-            .region(Region.US_EAST_1)
-            .credentialsProvider(CREDENTIALS)
-            .build()) {
+    try (S3Client client = client()) {
       client.createBucket(bucket -> bucket.bucket("backups"));
     } catch (RuntimeException e) {
       close();
       throw e;
     }
+  }
+
+  S3Client client() {
+    return S3Client.builder()
+        .endpointOverride(URI.create(endpoint))
+        .forcePathStyle(true)
+        .region(Region.US_EAST_1)
+        .credentialsProvider(CREDENTIALS)
+        .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+        .build();
   }
 
   String location(String bucket) {
