@@ -21,6 +21,7 @@ import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.net.tcp.AddressBook;
 import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.net.tls.Credentials;
+import io.anabranch.net.tls.Engines;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.control.HealthRequests;
 import io.anabranch.protocol.control.HealthRequests.CheckHealth;
@@ -130,6 +131,7 @@ public final class Node implements java.io.Closeable {
     Loop chores = scheduler.loop("chores");
     parts.register(chores::close);
     AddressBook addresses = folder.addressBook(cluster, credentials.authority(), chores);
+    Engines.unpackInto(folder.scratch());
     var transport = new TcpTransport(credentials, addresses, topology, scheduler, gate);
     parts.register(transport::close);
     exclusion = () -> exclusionOf(transport);

@@ -6,11 +6,14 @@ package io.anabranch.base.budget;
  * budget as a whole follows the harm.
  */
 public enum Cost {
-  /** Moving bytes through the node, as when it receives a file and syncs it. */
+  /** Moving bytes through the node, as when it reads a log or sends a backup. */
   COPY(128 << 20),
 
-  /** Reading a file and sending it. Under half of this is the processor's (journal/copies.md). */
-  LEND(256 << 20),
+  /** Receiving a file, and checking it (journal/first-copy.md). */
+  RECEIVE(384 << 20),
+
+  /** Reading a file and sending it. */
+  LEND(1 << 30),
 
   /** Reading stored bytes to check them. */
   CHECK(512 << 20),

@@ -5,13 +5,11 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.QuietDisk;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.net.CallException;
-import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +21,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Chunks {
   static final int BYTES = QuietDisk.PIECE_BYTES;
+
+  /** A smaller file costs the page cache nothing, and is likely to be read again at once. */
+  static final long LEAST_DIRECT_BYTES = 1 << 20;
+
   static final Bytes GONE = Bytes.EMPTY;
+
+  /** Reads as {@link java.nio.channels.FileChannel#read(ByteBuffer, long)} does. */
+  interface Reader {
+    int read(ByteBuffer into, long offset) throws IOException;
+  }
 
   private Chunks() {}
 
@@ -45,7 +52,7 @@ final class Chunks {
       return Lane.BULK;
     }
 
-    Bytes answerFrom(FileChannel source) throws IOException {
+    Bytes answerFrom(Reader source) throws IOException {
       var answer = ByteBuffer.allocate(length + Integer.BYTES);
       int checksum = checksum(fill(answer.slice(0, length), source, offset));
       return Objects.equals(held, checksum)
@@ -73,27 +80,13 @@ final class Chunks {
     }
   }
 
-  /** Writes a piece through the page cache, and syncs it. */
-  static Done write(FileChannel file, long offset, ByteBuffer piece) throws IOException {
-    while (piece.hasRemaining()) {
-      file.write(piece, offset + piece.position());
-    }
-    QuietDisk.sync(file);
-    return Done.DONE;
-  }
-
-  static ByteBuffer read(FileChannel file, long offset, int length) throws IOException {
-    return fill(ByteBuffer.allocate(length), file, offset);
-  }
-
   static int checksum(ByteBuffer bytes) {
     var crc = new CRC32C();
     crc.update(bytes);
     return (int) crc.getValue();
   }
 
-  private static ByteBuffer fill(ByteBuffer buffer, FileChannel file, long offset)
-      throws IOException {
+  static ByteBuffer fill(ByteBuffer buffer, Reader file, long offset) throws IOException {
     while (buffer.hasRemaining()) {
       if (file.read(buffer, offset + buffer.position()) < 0) {
         throw new EOFException();

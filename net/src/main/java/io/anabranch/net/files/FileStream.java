@@ -1,7 +1,7 @@
 package io.anabranch.net.files;
 
+import io.anabranch.base.Caching;
 import io.anabranch.base.DirectFile;
-import io.anabranch.base.QuietDisk;
 import io.anabranch.base.worker.TaskContext;
 import io.anabranch.base.worker.WorkerTask;
 import io.anabranch.net.CallException;
@@ -9,9 +9,7 @@ import io.anabranch.net.tcp.Dial;
 import io.anabranch.net.tcp.Line;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * one try: a failure leaves what has arrived, from which {@link FolderFetch} goes on by ordinary
  * calls.
  */
-record FileStream(Dial dial, int group, String id, FileManifest.Entry file, boolean pastCache)
+record FileStream(Dial dial, int group, String id, FileManifest.Entry file, Caching caching)
     implements WorkerTask<FileStream.Outcome> {
   /** Whole pages, and short of the size at which the lender's collector sets an array apart. */
   private static final int PIECE_BYTES = 62 * DirectFile.PAGE_BYTES;
@@ -43,24 +41,16 @@ record FileStream(Dial dial, int group, String id, FileManifest.Entry file, bool
   public Outcome run(TaskContext context) {
     Path path = context.folder().resolve(file.name());
     try (Line line = Line.open(dial, PATIENCE);
-        var channel =
-            FileChannel.open(
-                path,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.WRITE);
-        DirectFile direct = pastCache ? DirectFile.open(path, StandardOpenOption.WRITE) : null) {
-      receive(line, channel, direct, context);
-      channel.force(true);
+        var draft = new Draft(path, caching)) {
+      receive(line, draft, context);
+      draft.finish(file.bytes());
       return new Outcome(null);
     } catch (IOException | CallException | FileTransfer.SourceGoneException e) {
       return new Outcome(e.toString());
     }
   }
 
-  private void receive(
-      Line line, FileChannel channel, @Nullable DirectFile direct, TaskContext context)
-      throws IOException {
+  private void receive(Line line, Draft draft, TaskContext context) throws IOException {
     var array = new byte[PIECE_BYTES + Integer.BYTES];
     Map<Long, Chunks.Read> inFlight = new HashMap<>();
     long asked = 0;
@@ -79,11 +69,7 @@ record FileStream(Dial dial, int group, String id, FileManifest.Entry file, bool
         throw new IOException("it sent a piece that was not asked for");
       }
       ByteBuffer piece = read.pieceOf(ByteBuffer.wrap(array, 0, answer.length()));
-      if (direct != null && read.length() == PIECE_BYTES) {
-        QuietDisk.write(direct, piece, read.offset());
-      } else {
-        Chunks.write(channel, read.offset(), piece);
-      }
+      draft.write(read.offset(), piece);
       held += read.length();
       context.worked(read.length());
       if (pieces % PIECES_IN_A_REPORT == 0) {

@@ -1,8 +1,13 @@
 package io.anabranch.net.files;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Caching;
+import io.anabranch.base.DirectFile;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
+import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
@@ -15,8 +20,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,12 +40,17 @@ import java.util.function.Supplier;
 public final class FileTransfer {
   /** Why files are served. Each purpose has its own folders and its own readers. */
   public enum Purpose {
-    SNAPSHOT(1 << 20),
-    SEED(2 << 20);
+    /** A worker's first streams cost it seconds of compiling, which less would not repay. */
+    SNAPSHOT(1 << 20, 512 << 20),
+
+    /** Its receiver has no production writes that a worker would spare. */
+    SEED(2 << 20, Long.MAX_VALUE);
 
     private final int groupOffset;
+    private final long bytesWorthStreaming;
 
-    Purpose(int groupOffset) {
+    Purpose(int groupOffset, long bytesWorthStreaming) {
+      this.bytesWorthStreaming = bytesWorthStreaming;
       this.groupOffset = groupOffset;
     }
   }
@@ -55,19 +67,20 @@ public final class FileTransfer {
   /** A piece of any size costs the opening of its file. */
   private static final int LEAST_BYTES_CHARGED = 4 << 10;
 
-  /** A worker's first streams cost it seconds of compiling, which less would not repay. */
-  private static final long BYTES_WORTH_STREAMING = 512 << 20;
+  private static final int MOST_FOLDERS_REMEMBERED = 8;
 
   private final Transport transport;
   private final Scheduler scheduler;
   private final int group;
   private final AtomicLong bytesUntilStreams;
+  private final Cache<Path, Caching> cachings =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_FOLDERS_REMEMBERED).build();
 
   /** When the last fetch or deletion of each folder will have left the disk alone. */
   private final Map<Path, CompletableFuture<Void>> lastTurns = new ConcurrentHashMap<>();
 
   public FileTransfer(Transport transport, Scheduler scheduler, Purpose purpose, int group) {
-    this(transport, scheduler, purpose, group, BYTES_WORTH_STREAMING);
+    this(transport, scheduler, purpose, group, purpose.bytesWorthStreaming);
   }
 
   /**
@@ -205,9 +218,23 @@ public final class FileTransfer {
     return folder.resolveSibling(folder.getFileName() + ".partial");
   }
 
-  private static Bytes read(Path folder, Chunks.Read read) {
-    try (var file = FileChannel.open(folder.resolve(read.file()))) {
-      return read.answerFrom(file);
+  /** A large folder is read past the page cache, where it would replace the rows in use. */
+  private Caching cachingOf(Path folder, Path sample) {
+    return cachings.asMap().computeIfAbsent(folder, _ -> Caching.of(Folders.bytes(folder), sample));
+  }
+
+  private Bytes read(Path folder, Chunks.Read read) {
+    Path path = folder.resolve(read.file());
+    try {
+      if (Files.size(path) >= Chunks.LEAST_DIRECT_BYTES
+          && cachingOf(folder, path) == Caching.DIRECT) {
+        try (var file = DirectFile.open(path, StandardOpenOption.READ)) {
+          return QuietDisk.inTurn(() -> read.answerFrom(file::read));
+        }
+      }
+      try (var file = FileChannel.open(path)) {
+        return read.answerFrom(file::read);
+      }
     } catch (NoSuchFileException | EOFException e) {
       return Chunks.GONE;
     } catch (IOException e) {

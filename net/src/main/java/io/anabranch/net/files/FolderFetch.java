@@ -13,10 +13,8 @@ import io.anabranch.net.WorkerRoute;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
@@ -167,15 +165,19 @@ final class FolderFetch {
 
   private void copyByCalls(FileManifest.Entry file, Path draft) throws IOException {
     requireWanted();
-    try (var channel =
-        FileChannel.open(
-            draft, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      fill(file, channel);
+    try (var into = new Draft(draft, onDisk(() -> cachingOf(file)))) {
+      fill(file, into);
       onDisk(() -> {
-        channel.truncate(file.bytes()).force(true);
+        into.finish(file.bytes());
         return Done.DONE;
       });
     }
+  }
+
+  private Caching cachingOf(FileManifest.Entry file) {
+    return file.bytes() < Chunks.LEAST_DIRECT_BYTES
+        ? Caching.CACHED
+        : Caching.of(file.bytes(), label);
   }
 
   /** A copy that nobody waits for is slow, and so costs the node little. */
@@ -204,10 +206,8 @@ final class FolderFetch {
 
   /** Has the worker fetch a file, and returns whether its draft is then whole and synced. */
   private boolean stream(WorkerRoute route, FileManifest.Entry file) {
-    Caching caching = onDisk(() -> Caching.of(file.bytes(), label));
-    var task =
-        new FileStream(
-            route.dial(), source.group(), manifest.id(), file, caching != Caching.CACHED);
+    Caching caching = onDisk(() -> cachingOf(file));
+    var task = new FileStream(route.dial(), source.group(), manifest.id(), file, caching);
     var counted = new AtomicLong();
     LongConsumer reach =
         bytes -> listener.holds(bytesHeld.addAndGet(bytes - counted.getAndSet(bytes)));
@@ -247,8 +247,8 @@ final class FolderFetch {
     }
   }
 
-  private void fill(FileManifest.Entry file, FileChannel channel) throws IOException {
-    long resumable = channel.size();
+  private void fill(FileManifest.Entry file, Draft draft) throws IOException {
+    long resumable = draft.size();
     var inFlight = new ArrayDeque<ChunkSource.Pending>();
     long asked = 0;
     while (asked < file.bytes() || !inFlight.isEmpty()) {
@@ -256,7 +256,7 @@ final class FolderFetch {
         long offset = asked;
         int length = (int) Math.min(Chunks.BYTES, file.bytes() - offset);
         Integer held =
-            offset + length <= resumable ? onDisk(() -> resume(channel, offset, length)) : null;
+            offset + length <= resumable ? onDisk(() -> draft.resume(offset, length)) : null;
         inFlight.add(
             source.ask(
                 new Chunks.Read(
@@ -272,24 +272,16 @@ final class FolderFetch {
       ByteBuffer piece = source.await(next);
       requireWanted();
       if (piece.hasRemaining()) {
-        onDisk(() -> Chunks.write(channel, next.read().offset(), piece));
+        onDisk(() -> {
+          draft.write(next.read().offset(), piece);
+          return Done.DONE;
+        });
       }
       listener.holds(bytesHeld.addAndGet(next.read().length()));
       CompletableFuture<Void> paid =
-          scheduler.budget().admit(priority.get(), Cost.COPY, next.read().length());
+          scheduler.budget().admit(priority.get(), Cost.RECEIVE, next.read().length());
       scheduler.await(CompletableFuture.anyOf(paid, result));
     }
-  }
-
-  /**
-   * Writes a piece of an earlier try again, and returns its checksum. A sync that failed leaves its
-   * pages in the cache as if they were on the disk, so they read right and no later sync writes
-   * them.
-   */
-  private static int resume(FileChannel channel, long offset, int length) throws IOException {
-    ByteBuffer piece = Chunks.read(channel, offset, length);
-    Chunks.write(channel, offset, piece.duplicate());
-    return Chunks.checksum(piece);
   }
 
   private void requireWanted() {

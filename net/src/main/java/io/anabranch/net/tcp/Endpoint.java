@@ -9,6 +9,7 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.Peer;
 import io.anabranch.net.Services;
 import io.anabranch.net.tls.Credentials;
+import io.anabranch.net.tls.Engines;
 import io.anabranch.net.tls.Identity;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
@@ -29,6 +30,7 @@ import javax.net.ssl.SSLEngine;
  */
 record Endpoint(
     Credentials credentials,
+    Engines engines,
     AddressBook addresses,
     long layout,
     VersionGate gate,
@@ -82,8 +84,7 @@ record Endpoint(
   }
 
   SSLEngine clientEngine(Channel channel) {
-    SSLEngine engine = credentials.tls().createSSLEngine();
-    engine.setUseClientMode(true);
+    SSLEngine engine = engines.forCaller();
     engine.setSSLParameters(
         new DirectSocket(channel.localAddress(), channel.remoteAddress())
             .nameIn(engine.getSSLParameters()));
@@ -91,9 +92,6 @@ record Endpoint(
   }
 
   SSLEngine serverEngine() {
-    SSLEngine engine = credentials.tls().createSSLEngine();
-    engine.setUseClientMode(false);
-    engine.setNeedClientAuth(true);
-    return engine;
+    return engines.forListener();
   }
 }

@@ -20,6 +20,7 @@ import io.anabranch.net.Topology;
 import io.anabranch.net.Witness;
 import io.anabranch.net.WorkerRoute;
 import io.anabranch.net.tls.Credentials;
+import io.anabranch.net.tls.Engines;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -83,6 +84,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
     endpoint =
         new Endpoint(
             credentials,
+            new Engines(credentials),
             addresses,
             layout,
             gate,
@@ -253,6 +255,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
         .map(threads -> threads.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
         .forEach(stopped -> stopped.awaitUninterruptibly());
+    endpoint.engines().close();
   }
 
   /** A node that connects may have restarted without closing its connections. */

@@ -17,7 +17,13 @@ import javax.net.ssl.TrustManagerFactory;
  * @param tls presents the certificate, and trusts only the cluster's authority
  * @param authority that authority's public key
  */
-public record Credentials(Identity identity, SSLContext tls, Bytes authority, Path folder) {
+public record Credentials(
+    Identity identity,
+    SSLContext tls,
+    KeyManagerFactory keys,
+    TrustManagerFactory trust,
+    Bytes authority,
+    Path folder) {
   public static final String AUTHORITY_FILE = "ca.pem";
   static final String CERTIFICATE_FILE = "node.pem";
   static final String KEY_FILE = "node.key";
@@ -37,9 +43,12 @@ public record Credentials(Identity identity, SSLContext tls, Bytes authority, Pa
           new X509Certificate[] {certificate});
       var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(store, new char[0]);
+      TrustManagerFactory trust = trustIn(authority);
       return new Credentials(
           Identity.of(certificate),
-          context(keys.getKeyManagers(), authority),
+          context(keys.getKeyManagers(), trust),
+          keys,
+          trust,
           Bytes.wrap(authority.getPublicKey().getEncoded()),
           folder.toAbsolutePath());
     } catch (GeneralSecurityException e) {
@@ -51,18 +60,23 @@ public record Credentials(Identity identity, SSLContext tls, Bytes authority, Pa
   /** Returns a context for a client that has no certificate of its own. */
   public static SSLContext trusting(Path authorityFile) throws IOException {
     try {
-      return context(new KeyManager[0], Pem.readCertificate(authorityFile));
+      return context(new KeyManager[0], trustIn(Pem.readCertificate(authorityFile)));
     } catch (GeneralSecurityException e) {
       throw new IOException(authorityFile + " is not a certificate: " + e.getMessage(), e);
     }
   }
 
-  private static SSLContext context(KeyManager[] keys, X509Certificate authority)
+  private static TrustManagerFactory trustIn(X509Certificate authority)
       throws IOException, GeneralSecurityException {
     KeyStore store = emptyStore();
     store.setCertificateEntry("authority", authority);
     var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(store);
+    return trust;
+  }
+
+  private static SSLContext context(KeyManager[] keys, TrustManagerFactory trust)
+      throws GeneralSecurityException {
     var context = SSLContext.getInstance("TLS");
     context.init(keys, trust.getTrustManagers(), null);
     return context;

@@ -126,9 +126,9 @@ class FileTransferTest {
         .serve(
             Set.of(NodeKind.BRANCH_SHARD), _ -> Optional.of(original), readErrors::incrementAndGet);
     long start = scheduler.nanos();
-    spent.spend(Priority.AWAITED, Cost.LEND, 180 << 20);
+    spent.spend(Priority.AWAITED, Cost.LEND, 780 << 20);
     fetch("a", lender);
-    // 20 MiB of its own, behind 180 of other work.
+    // 20 MiB of its own, behind 780 of other work.
     assertThat(Duration.ofNanos(scheduler.nanos() - start)).isGreaterThan(Duration.ofMillis(1400));
     assertCopied();
   }
