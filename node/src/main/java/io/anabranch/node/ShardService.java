@@ -49,7 +49,8 @@ record ShardService(
   static Service start(NodeRuntime node) throws IOException {
 
     Scheduler scheduler = node.scheduler();
-    Storage storage = startStorage(node.config(), node.folder(), scheduler);
+    Storage storage =
+        startStorage(node.config(), node.folder(), scheduler, SharedMachine.hasProduction(node));
     node.transport().delegateTo(storage.worker());
     Preloader.load("model", "protocol", "raft", "store", "shard", "branching");
     SharedMachine.connect(node);
@@ -177,7 +178,8 @@ record ShardService(
             host, transport, new LogRetention(cluster.logRetention().bytes(), LONGEST_LOG_AGE));
   }
 
-  static Storage startStorage(NodeConfig node, DataFolder folder, Scheduler scheduler)
+  static Storage startStorage(
+      NodeConfig node, DataFolder folder, Scheduler scheduler, boolean besideWrites)
       throws IOException {
     // By default each start would leave a copy of the library in /tmp whenever it is killed.
     NativeLibraryLoader.getInstance().loadLibrary(folder.scratch().toString());
@@ -187,7 +189,10 @@ record ShardService(
     }
     var worker =
         new WorkerSetup(
-            folder.scratch().resolve("worker"), workerBytes, scheduler.budget().processors());
+            folder.scratch().resolve("worker"),
+            workerBytes,
+            scheduler.budget().processors(),
+            besideWrites);
     return Storage.start(Memory.storageBytes(node), scheduler, worker);
   }
 }

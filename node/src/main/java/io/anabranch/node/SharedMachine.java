@@ -41,6 +41,11 @@ final class SharedMachine {
         commits -> neighbors.forEach(id -> node.transport().send(id, GROUP, new Writes(commits))));
   }
 
+  static boolean hasProduction(NodeRuntime node) {
+    return node.config().cluster() == Cluster.PRODUCTION
+        || !onMachineOf(node, Cluster.PRODUCTION).isEmpty();
+  }
+
   private static List<NodeId> onMachineOf(NodeRuntime node, Cluster cluster) {
     return node.cluster().nodes(cluster, NodeRole.SHARD).stream()
         .filter(other -> nameOf(other.host()).equals(nameOf(node.config().host())))

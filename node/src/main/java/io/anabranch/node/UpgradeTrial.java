@@ -83,7 +83,7 @@ final class UpgradeTrial {
       Scheduler scheduler)
       throws IOException {
     List<List<NodeId>> groups = Collections.nCopies(topology.shardCount(), List.of(alone.self()));
-    try (Storage storage = ShardService.startStorage(node, folder, scheduler)) {
+    try (Storage storage = ShardService.startStorage(node, folder, scheduler, true)) {
       for (int shard : Placement.shardsOn(node, topology)) {
         Path copy = copy(folder, HeldReplicas.folderName(shard));
         try (var server =

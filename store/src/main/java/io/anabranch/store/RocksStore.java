@@ -133,7 +133,7 @@ final class RocksStore implements Store, Ledger.Listener {
   /** The first of a node's stores to become large has the builder rehearse. Blocks. */
   private void rehearseIfLarge() {
     rocks.ifOpen(() -> {
-      if (rocks.fileBytes() > BYTES_WORTH_REHEARSING) {
+      if (storage.worker().warmsUpAtStart() || rocks.fileBytes() > BYTES_WORTH_REHEARSING) {
         rehearse(Priority.HOUSEKEEPING);
       }
     });

@@ -19,7 +19,7 @@ public final class NodeWorker implements Worker {
     threadCount = Places.countFor(processors);
     threads = new NodeThreads(budget, TaskContext.shareOf(heapBytes, threadCount));
     // Its tasks pay the budget, which holds them back as needed.
-    places = new Places(threadCount, System::nanoTime, () -> true, () -> false);
+    places = Places.unguarded(threadCount);
   }
 
   @Override

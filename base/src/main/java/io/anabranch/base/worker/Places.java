@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Limits how many tasks run at once in one JVM, and says which is next. Any thread. */
@@ -26,6 +27,7 @@ final class Places {
   private final LongSupplier clock;
   private final BooleanSupplier hasRoom;
   private final BooleanSupplier givesWay;
+  private final Predicate<Priority> deferred;
   private final List<Place> waiting = new ArrayList<>();
   private final List<Place> taken = new ArrayList<>();
 
@@ -35,12 +37,24 @@ final class Places {
    *
    * @param hasRoom whether a task may start that nobody waits for
    * @param givesWay whether only those two may start
+   * @param deferred whether long tasks of a priority wait for work above it, however long they have
    */
-  Places(int count, LongSupplier clock, BooleanSupplier hasRoom, BooleanSupplier givesWay) {
+  Places(
+      int count,
+      LongSupplier clock,
+      BooleanSupplier hasRoom,
+      BooleanSupplier givesWay,
+      Predicate<Priority> deferred) {
+    this.deferred = deferred;
     this.count = count;
     this.clock = clock;
     this.hasRoom = hasRoom;
     this.givesWay = givesWay;
+  }
+
+  /** Makes places that only their number limits. */
+  static Places unguarded(int count) {
+    return new Places(count, System::nanoTime, () -> true, () -> false, _ -> false);
   }
 
   /** One more than the processors works while another waits for the disk. */
@@ -119,6 +133,7 @@ final class Places {
       }
       return taken.size() < count
           && !givesWay.getAsBoolean()
+          && (isShort || !deferred.test(priority.get()))
           && (isShort || rank() == Priority.AWAITED || hasRoom.getAsBoolean());
     }
 

@@ -15,6 +15,7 @@ public final class ProcessWorker implements Worker {
   private final Budget budget;
   private final NodeWorker node;
   private final int threads;
+  private final boolean besideWrites;
   private final Supervisor supervisor;
   private final Places places;
 
@@ -28,14 +29,20 @@ public final class ProcessWorker implements Worker {
     this.budget = budget;
     this.node = node;
     threads = setup.threads();
+    besideWrites = setup.besideWrites();
     supervisor =
         new Supervisor(
-            () -> WorkerProcess.start(setup, WorkerProcess.IDLE_LAUNCHER),
+            () -> WorkerProcess.start(setup, setup.launcher()),
             System::nanoTime,
             budget::machineIsFull);
-    places = new Places(threads, System::nanoTime, budget::hasRoom, budget::givesWay);
-    standIns =
-        new Places(Math.ceilDiv(setup.processors(), 2), System::nanoTime, () -> true, () -> false);
+    places =
+        new Places(
+            threads,
+            System::nanoTime,
+            budget::hasRoom,
+            budget::givesWay,
+            priority -> !setup.besideWrites() && budget.isDeferred(priority));
+    standIns = Places.unguarded(Math.ceilDiv(setup.processors(), 2));
   }
 
   @Override
@@ -86,6 +93,11 @@ public final class ProcessWorker implements Worker {
   @Override
   public int threads() {
     return threads;
+  }
+
+  @Override
+  public boolean warmsUpAtStart() {
+    return !besideWrites;
   }
 
   @Override

@@ -17,6 +17,14 @@ public interface Worker extends AutoCloseable {
   /** Returns how many tasks run at once. */
   int threads();
 
+  /**
+   * Returns whether to warm it up before there is any data. A branch machine gets its data when
+   * somebody waits for both the copy and the first build, and has nothing to do before.
+   */
+  default boolean warmsUpAtStart() {
+    return false;
+  }
+
   /** Returns true once for each JVM that runs tasks, to the caller that should warm it up. */
   boolean claimWarmUp();
 

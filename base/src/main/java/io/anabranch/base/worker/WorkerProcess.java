@@ -36,13 +36,6 @@ import org.slf4j.LoggerFactory;
 final class WorkerProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
 
-  /**
-   * These make it die with the thread that starts it, and put all of its threads in the idle class.
-   * Being nice as well only has the kernel count its time apart.
-   */
-  static final List<String> IDLE_LAUNCHER =
-      List.of("setpriv", "--pdeathsig", "KILL", "nice", "-n", "19", "chrt", "--idle", "0");
-
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
 
   private record Running(

@@ -8,12 +8,23 @@ import java.util.List;
  *
  * @param folder for unfinished files, on the file system of the folders that they go to
  * @param memoryBytes the most that it keeps resident
+ * @param besideWrites whether production has a replica on this machine
  */
-public record WorkerSetup(Path folder, long memoryBytes, int processors) {
+public record WorkerSetup(Path folder, long memoryBytes, int processors, boolean besideWrites) {
   /** The JVM's classes, compiled code, stacks and libraries. */
   private static final long FIXED_BYTES = 96 << 20;
 
   private static final long LEAST_HEAP_OF_A_TASK = 12 << 20;
+
+  /**
+   * Returns what starts the process, so that it dies with the starting thread. Beside production's
+   * writes all its threads are in the idle class, and being nice only has the kernel count their
+   * time apart. Elsewhere they come after the node's queries and feed, and before its compiler.
+   */
+  List<String> launcher() {
+    String rank = besideWrites ? "nice -n 19 chrt --idle 0" : "nice -n 3 chrt --batch 0";
+    return List.of(("setpriv --pdeathsig KILL " + rank).split(" "));
+  }
 
   int threads() {
     return Math.clamp(heapBytes() / LEAST_HEAP_OF_A_TASK, 1, Places.countFor(processors));

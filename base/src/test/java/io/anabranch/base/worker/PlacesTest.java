@@ -12,7 +12,14 @@ class PlacesTest {
   private long now;
   private boolean room = true;
   private boolean givesWay;
-  private final Places places = new Places(2, () -> now, () -> room, () -> givesWay);
+  private boolean deferring;
+  private final Places places =
+      new Places(
+          2,
+          () -> now,
+          () -> room,
+          () -> givesWay,
+          priority -> deferring && priority != Priority.AWAITED);
 
   @Test
   void awaitedTasksWaitForNoOtherKindAndThenGoFirst() {
@@ -34,6 +41,20 @@ class PlacesTest {
     second.close();
     assertThat(third.tryTake()).isFalse();
     assertThat(awaited.tryTake()).isTrue();
+  }
+
+  @Test
+  void aDeferredTaskLeavesEvenAFreePlaceToAwaitedOnes() {
+    deferring = true;
+    Places.Place lesser = queue(Priority.BEHIND);
+    now += Duration.ofSeconds(11).toNanos();
+    assertThat(lesser.tryTake()).isFalse();
+    try (Places.Place first = queue(Priority.AWAITED);
+        Places.Place second = queue(Priority.AWAITED)) {
+      assertThat(first.tryTake() && second.tryTake()).isTrue();
+    }
+    deferring = false;
+    assertThat(lesser.tryTake()).isTrue();
   }
 
   @Test

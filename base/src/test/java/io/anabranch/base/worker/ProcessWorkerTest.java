@@ -266,7 +266,7 @@ class ProcessWorkerTest {
   }
 
   private WorkerSetup setup() {
-    return new WorkerSetup(scratch, 160 << 20, 2);
+    return new WorkerSetup(scratch, 160 << 20, 2, true);
   }
 
   private Worker worker() {

@@ -125,7 +125,9 @@ class StreamedFilesTest {
   void aWorkerThatIsKilledInTheMiddleOfAFileCostsOnlyTime() throws IOException {
     worker =
         new ProcessWorker(
-            scheduler.budget(), inNode, new WorkerSetup(folder.resolve("worker"), 160 * MIB, 2));
+            scheduler.budget(),
+            inNode,
+            new WorkerSetup(folder.resolve("worker"), 160 * MIB, 2, true));
     write("a", 20 * MIB);
     var pieces = new AtomicInteger();
     var killed = new AtomicInteger();
