@@ -4,6 +4,8 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Operation;
 import io.anabranch.api.config.CommandContext;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /** Shows rows or bytes, the rate and the time left on standard error. */
 final class ProgressBar implements CommandContext.Progress {
@@ -15,21 +17,27 @@ final class ProgressBar implements CommandContext.Progress {
 
   private static final long INTERVAL_NANOS = Duration.ofMillis(TERMINAL ? 100 : 5000).toNanos();
 
+  /** The rate is that of about so long. */
+  private static final long PACE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private record Shown(long nanos, long done) {}
+
+  private final Deque<Shown> shown = new ArrayDeque<>();
   private String activity = "";
-  private long startNanos;
-  private long startDone;
   private long shownNanos;
 
   @Override
   public synchronized void update(String newActivity, long done, long total, Operation.Unit unit) {
     long now = System.nanoTime();
-    if (isDue(newActivity, done, now)) {
-      print(
-          measure(
-              done,
-              total,
-              unit,
-              now == startNanos ? 0 : (done - startDone) * 1e9 / (now - startNanos)));
+    if (isDue(newActivity, now)) {
+      shown.add(new Shown(now, done));
+      // The pace of many shards together says nothing about the one that is left.
+      while (shown.size() > 2 && now - shown.getFirst().nanos() > PACE_NANOS) {
+        shown.removeFirst();
+      }
+      Shown from = shown.getFirst();
+      double rate = now == from.nanos() ? 0 : (done - from.done()) * 1e9 / (now - from.nanos());
+      print(measure(done, total, unit, rate));
     }
   }
 
@@ -48,16 +56,15 @@ final class ProgressBar implements CommandContext.Progress {
 
   /** Shows work whose share and outlook the server has worked out. */
   synchronized void update(String newActivity, double share, String outlook) {
-    if (isDue(newActivity, 0, System.nanoTime())) {
+    if (isDue(newActivity, System.nanoTime())) {
       print(bar(share) + "  " + outlook);
     }
   }
 
-  private boolean isDue(String newActivity, long done, long now) {
+  private boolean isDue(String newActivity, long now) {
     if (!newActivity.equals(activity)) {
       activity = newActivity;
-      startNanos = now;
-      startDone = done;
+      shown.clear();
     } else if (now - shownNanos < INTERVAL_NANOS) {
       return false;
     }

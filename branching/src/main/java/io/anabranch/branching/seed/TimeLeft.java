@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells how long a copy will take at its recent pace. Any thread. */
 final class TimeLeft {
   private static final long WINDOW_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final long LATELY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long GAP_NANOS = Duration.ofMillis(250).toNanos();
 
   private record Sample(long nanos, long bytesLeft) {}
@@ -32,15 +33,27 @@ final class TimeLeft {
     }
   }
 
-  /** Returns null while the copy shows no progress. */
+  /**
+   * Returns null while no bytes come, as when the last files are joined with the feed's changes.
+   */
   synchronized @Nullable Long seconds() {
     look();
     Sample first = samples.getFirst();
     Sample last = samples.getLast();
-    double gained = (double) (first.bytesLeft() - last.bytesLeft());
-    if (gained <= 0) {
+    if (first.bytesLeft() == last.bytesLeft() || last.bytesLeft() == 0) {
       return null;
     }
-    return 1 + (long) (last.bytesLeft() / gained * (last.nanos() - first.nanos()) / 1e9);
+    Sample lately =
+        samples.reversed().stream()
+            .filter(sample -> last.nanos() - sample.nanos() >= LATELY_NANOS)
+            .findFirst()
+            .orElse(first);
+    // A copy that has slowed down is believed at once, and one that has sped up only by and by.
+    double pace = Math.min(paceBetween(first, last), paceBetween(lately, last));
+    return pace > 0 ? 1 + (long) (last.bytesLeft() / pace) : null;
+  }
+
+  private static double paceBetween(Sample from, Sample to) {
+    return (from.bytesLeft() - to.bytesLeft()) * 1e9 / (to.nanos() - from.nanos());
   }
 }
