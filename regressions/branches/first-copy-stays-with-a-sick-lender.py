@@ -2,7 +2,7 @@
 
 Trigger: production's nodes all send slowly for the first seconds after `branch create`, and the lender stays so.
 Right: the rest comes from another node.
-In the control the others are quick by the time of the first trial.
+In the control the others are quick by the time that a second lender joins.
 
 Status: fixed
 """
@@ -49,14 +49,15 @@ def main():
     for line in lines:
         line.slow, line.sent = True, 0
     cluster.api("POST", "/branches/b")
-    until(lambda: max(line.sent for line in lines) > 500_000 if CONTROL else logged("would come from"), 120, "no trial")
+    joined = "The rest of the seed comes from"
+    until(lambda: max(line.sent for line in lines) > 500_000 if CONTROL else logged(joined), 120, "no second lender")
     for line in sorted(lines, key=lambda line: line.sent)[:-1]:
         line.slow = False
     try:
         until(lambda: cluster.api("GET", "/branches/b")["state"] == "live", 120, "no branch")
         count = cluster.sql("b", "SET statement_timeout = '60s'", "SELECT count(*) FROM t")
     except (TimeoutError, psycopg2.errors.QueryCanceled) as late:
-        raise Bug(f"the table had not come after {logged('would come from')} trials: {late}")
+        raise Bug(f"the table had not come after {logged(joined)} more checkpoints: {late}")
     expect(count, [(ROWS,)], "the rows")
 
 

@@ -36,7 +36,11 @@ final class Arrivals {
   private static final long SLICE_NANOS = 2_000_000;
 
   /** A tree's entries as of some moment, in a family that is not settled. */
-  record Brought(TreeId tree, Space space, Tally tally, @Nullable Slots slots) {}
+  record Brought(TreeId tree, Space space, Tally tally, @Nullable Slots slots) {
+    Brought in(long family) {
+      return new Brought(tree, new Space(family, space.slot()), tally, slots);
+    }
+  }
 
   private record Begun(List<Fill> fills, View before) {}
 
@@ -69,7 +73,10 @@ final class Arrivals {
         ended.run();
       });
     }
-    workers.runChore(rocks.families()::flush);
+    workers.runChore(() -> {
+      trees.forEach(tree -> rocks.families().endRest(tree.space().family()));
+      rocks.families().flush();
+    });
     return arrived;
   }
 

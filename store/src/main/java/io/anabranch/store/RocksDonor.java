@@ -1,6 +1,7 @@
 package io.anabranch.store;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.store.rocks.Failures;
@@ -9,6 +10,7 @@ import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Tuning;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.rocks.Writes;
+import io.anabranch.store.sst.Layers;
 import io.anabranch.store.tree.Shape;
 import io.anabranch.store.tree.Spaces;
 import io.anabranch.store.tree.Staging;
@@ -39,9 +41,12 @@ final class RocksDonor implements Store.Donor {
   private final Arrivals arrivals;
   private final Rocks rocks;
   private final Path scratch;
+  private final Tuning tuning;
   private long blankSlots;
 
-  RocksDonor(Rocks target, Staging staging, Arrivals arrivals, Rocks rocks, Path scratch) {
+  RocksDonor(
+      Rocks target, Staging staging, Arrivals arrivals, Rocks rocks, Path scratch, Tuning tuning) {
+    this.tuning = tuning;
     this.target = target;
     this.staging = staging;
     this.arrivals = arrivals;
@@ -128,6 +133,60 @@ final class RocksDonor implements Store.Donor {
       families.values().forEach(target.families()::settle);
       throw e;
     }
+  }
+
+  /**
+   * The staged checkpoint's tallies are where the log's began, and the arrival compares this one's
+   * with the log's. So both are vouched for.
+   */
+  @Override
+  public Store.Arrival bring(Share own, Store.Donor staged, Share ofStaged, Layers.Mix mix) {
+    List<Arrivals.Brought> trees = within(own, mix.later());
+    List<Arrivals.Brought> earlier = ((RocksDonor) staged).within(ofStaged, mix.earlier());
+    if (trees.size() != own.trees().size() || !shapes(trees).equals(shapes(earlier))) {
+      return () -> false;
+    }
+    Path database = Folders.create(scratch.resolve("mix"));
+    List<String> seam = Failures.call(() -> mix.link(ofStaged.files(), own.files(), database));
+    // Opening compares each file with the size and the identity that its lender recorded.
+    try (Rocks mixed = new Rocks(database, tuning, Rocks.Use.COPY)) {
+      // One replica's sequence numbers say nothing about the other's keys.
+      if (mixed.families().deletesRanges(Space.RECORDS_FAMILY)) {
+        return () -> false;
+      }
+      seam.forEach(file -> mixed.families().sink(Space.RECORDS_FAMILY, file, Layers.BOTTOM));
+      // The arrival must read each key from the topmost file, where a compaction goes by number.
+      long family =
+          target.families().importAtRest(mixed, Space.RECORDS_FAMILY, scratch.resolve("export"));
+      return () -> arrivals.complete(Lists.transform(trees, tree -> tree.in(family)));
+    }
+  }
+
+  /** Returns those of a share's trees that lie in just these files, by the target's ids. */
+  private List<Arrivals.Brought> within(Share share, Layers layers) {
+    try (View view = rocks.view()) {
+      Shape shape = Shape.read(view);
+      List<Arrivals.Brought> trees = new ArrayList<>();
+      share
+          .trees()
+          .forEach((theirs, ours) -> {
+            Spaces spaces = shape.complete(theirs);
+            Space space = spaces.entries();
+            if (rocks.families().fileNames(space.family()).equals(Set.copyOf(layers.names()))) {
+              trees.add(new Arrivals.Brought(ours, space, Tally.read(view, space), spaces.slots()));
+            }
+          });
+      trees.sort(Comparator.comparing(Arrivals.Brought::tree, BY_ID));
+      return trees;
+    }
+  }
+
+  /** Returns all that two replicas must share for their entries to be the same bytes. */
+  private static List<Arrivals.Brought> shapes(List<Arrivals.Brought> trees) {
+    return trees.stream()
+        .map(tree ->
+            new Arrivals.Brought(tree.tree(), tree.space(), Tally.ZERO, tree.slots()).in(BLANK))
+        .toList();
   }
 
   private Space blank(Map<Long, Long> families) {

@@ -548,7 +548,7 @@ final class RocksStore implements Store, Ledger.Listener {
             ledger.staging(),
             arrivals,
             RocksDonor.open(folders, storage.tuning(), use, scratch),
-            scratch));
+            scratch, storage.tuning()));
   }
 
   @Override

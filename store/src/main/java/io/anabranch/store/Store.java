@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.store.rocks.LoopReads;
+import io.anabranch.store.sst.Layers;
 import io.anabranch.store.tree.Draft;
 import java.nio.file.Path;
 import java.util.List;
@@ -209,6 +210,19 @@ public interface Store extends StoreReader, AutoCloseable {
      * were staged, as long as the trees have had all writes up to it. Blocks.
      */
     Arrival bring(Map<TreeId, TreeId> trees);
+
+    /**
+     * Does the same for the trees of one family, whose files come partly from the checkpoint that
+     * they were staged from. The arrival fails if those do not fit together. Blocks.
+     */
+    Arrival bring(Share own, Donor staged, Share ofStaged, Layers.Mix mix);
+
+    /**
+     * What a donor gives to a family.
+     *
+     * @param files the folder that has its part of that
+     */
+    record Share(Map<TreeId, TreeId> trees, Path files) {}
 
     @Override
     void close();

@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -59,9 +58,6 @@ public final class Feeder {
 
   private record ReadAhead(long from, CompletableFuture<FeedRequests.LogPage> page) {}
 
-  private record Trial(
-      long generation, CompletableFuture<Optional<FeedRequests.Checkpoint>> winner) {}
-
   private record Meeting(FeedRequests.Pinned pinned, Consumer<FeedRequests.Pinned> onLoop) {}
 
   private final MirrorHost host;
@@ -71,7 +67,6 @@ public final class Feeder {
   private final FeedCosts costs;
   private final FeedWriter writer;
   private final Promoter promoter;
-  private final LenderTrial lenders;
   private final Freshness freshness;
   private final Pacing pacing;
   private final Queue<Consumer<FeedRequests.Pinned>> meetingsWanted = new ConcurrentLinkedQueue<>();
@@ -79,7 +74,6 @@ public final class Feeder {
   private volatile @Nullable Throwable problem;
   private volatile boolean diverged;
   private volatile boolean torn;
-  private @Nullable Trial trial;
   private boolean offTheLog;
   private long seedWellAtNanos;
   private @Nullable ReadAhead readAhead;
@@ -94,7 +88,6 @@ public final class Feeder {
     costs = new FeedCosts(host, budget);
     writer = new FeedWriter(host, watch, costs);
     promoter = new Promoter(host);
-    lenders = new LenderTrial(host.scheduler(), production, copier);
     freshness = new Freshness(host.scheduler());
     pacing = new Pacing(host.scheduler());
     seedWellAtNanos = host.scheduler().nanos();
@@ -184,8 +177,13 @@ public final class Feeder {
         problem = null;
         pacing.succeeded();
       } catch (RuntimeException | StackOverflowError e) {
+        if (e instanceof NullPointerException) {
+          Failpoints.reach("feed.broken");
+        }
         if (problem == null && !stopped) {
-          LOG.warn("The feed of shard {} is interrupted: {}", host.shard().shard(), e.toString());
+          LOG.atWarn()
+              .setCause(e instanceof NullPointerException ? e : null)
+              .log("The feed of shard {} is interrupted: {}", host.shard().shard(), e.toString());
         }
         problem = e;
         readAhead = null;
@@ -206,47 +204,18 @@ public final class Feeder {
                 host.data().store(),
                 host.data().lost().mirror(),
                 copier.failure() != null));
-    Optional<FeedRequests.Checkpoint> faster = fasterLender(copier.seed());
-    if (faster.isPresent() && view.mirror().seed() == null) {
-      faster.filter(rival -> !copier.changeLender(rival)).ifPresent(production::release);
-      faster = Optional.empty();
-    }
     if (!view.mirror().wanted()) {
       problem = null;
       host.awaitOnLoop(() ->
           host.waiters()
               .until(() -> stopped || host.data().mirror().wanted(), Duration.ofSeconds(10)));
-    } else if (faster.isPresent() || needsSeed(view)) {
-      seed(view, faster);
+    } else if (needsSeed(view)) {
+      seed(view);
     } else if (watch.backlogFull()) {
       pacing.rest();
     } else {
       feed(view);
     }
-  }
-
-  /** Keeps a trial going beside the seed under way, and returns its winner once. */
-  private Optional<FeedRequests.Checkpoint> fasterLender(MirrorState.@Nullable Seed seed) {
-    Trial last = trial;
-    if (last != null && !last.winner().isDone()) {
-      return Optional.empty();
-    }
-    Optional<FeedRequests.Checkpoint> winner =
-        last == null ? Optional.empty() : last.winner().resultNow();
-    if (last != null && seed != null && last.generation() == seed.generation()) {
-      trial = winner.isPresent() ? null : last;
-      return winner;
-    }
-    winner.ifPresent(production::release);
-    trial =
-        seed == null
-            ? null
-            : new Trial(
-                seed.generation(),
-                host.scheduler()
-                    .spawn("lender-trial", () -> lenders.watch(seed, () -> !stopped))
-                    .exceptionally(_ -> Optional.empty()));
-    return Optional.empty();
   }
 
   private boolean needsSeed(View view) {
@@ -260,14 +229,13 @@ public final class Feeder {
             : now - seedWellAtNanos > SEED_PATIENCE.toNanos());
   }
 
-  private void seed(View view, Optional<FeedRequests.Checkpoint> faster) {
+  private void seed(View view) {
     MirrorState.Seed failed = view.mirror().seed();
     if (failed != null) {
       production.release(failed.checkpoint());
     }
     FeedRequests.Checkpoint checkpoint =
-        faster.orElseGet(
-            () -> production.leaseCheckpoint(failed == null ? null : failed.checkpoint().holder()));
+        production.leaseCheckpoint(failed == null ? null : failed.checkpoint().holder());
     long bytes = checkpoint.manifest().totalBytes();
     if (host.onLoop(view.store()::freeDiskBytes) < bytes + DISK_RESERVE_BYTES) {
       production.release(checkpoint);

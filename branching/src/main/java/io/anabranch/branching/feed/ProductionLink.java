@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,8 +126,7 @@ public final class ProductionLink implements Lenders {
   public FeedRequests.Checkpoint leaseCheckpoint(@Nullable NodeId failed) {
     long position = readLog(Long.MAX_VALUE, Duration.ZERO).lastPosition();
     NodeId leader = router.leader(shard);
-    List<NodeId> order = new ArrayList<>(topology.production().get(shard));
-    Collections.shuffle(order, scheduler.random());
+    List<NodeId> order = shuffledReplicas();
     order.sort(
         Comparator.<NodeId, Boolean>comparing(replica -> replica.equals(failed))
             .thenComparing(leader::equals));
@@ -147,18 +147,24 @@ public final class ProductionLink implements Lenders {
     throw unavailable != null ? unavailable : new AllDamagedException(shard, damage);
   }
 
-  /** Takes a checkpoint on a follower other than the present lender, if one can give it. */
-  Optional<FeedRequests.Checkpoint> leaseRival(NodeId lender) {
+  @Override
+  public Optional<FeedRequests.Checkpoint> leaseOnFollower(Set<NodeId> others) {
     try {
       long position = readLog(Long.MAX_VALUE, Duration.ZERO).lastPosition();
       NodeId leader = router.leader(shard);
-      return topology.production().get(shard).stream()
-          .filter(replica -> !replica.equals(lender) && !replica.equals(leader))
+      return shuffledReplicas().stream()
+          .filter(replica -> !others.contains(replica) && !replica.equals(leader))
           .findFirst()
           .map(replica -> lease(replica, position));
     } catch (CallException | SqlException _) {
       return Optional.empty();
     }
+  }
+
+  private List<NodeId> shuffledReplicas() {
+    List<NodeId> replicas = new ArrayList<>(topology.production().get(shard));
+    Collections.shuffle(replicas, scheduler.random());
+    return replicas;
   }
 
   private FeedRequests.Checkpoint lease(NodeId replica, long position) {
@@ -167,7 +173,8 @@ public final class ProductionLink implements Lenders {
             replica, shard, new FeedRequests.LeaseCheckpoint(position), CHECKPOINT_TIMEOUT));
   }
 
-  boolean leads(NodeId replica) {
+  @Override
+  public boolean leads(NodeId replica) {
     return router.leader(shard).equals(replica);
   }
 

@@ -10,7 +10,9 @@ import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.store.Store;
+import io.anabranch.store.StoreException;
 import io.anabranch.store.TreeId;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -23,16 +25,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The tables of a seed that come after its adoption: which is next, from which checkpoint, and
  * their way into the store. Any checkpoint will do that the mirror has passed, so a leader can
- * change its lender and keep what has arrived. It is for the copy's task, unless a method says
- * otherwise.
+ * borrow from several. It is for the copy's task, unless a method says otherwise.
  */
 final class LaterTables {
   private static final Logger LOG = LoggerFactory.getLogger(LaterTables.class);
@@ -49,7 +52,7 @@ final class LaterTables {
   }
 
   /** A piece that has been copied, and is on its way into the store. */
-  record Landing(Piece piece, NodeId source, CompletableFuture<Done> done) {}
+  record Landing(Loan loan, Piece piece, NodeId source, CompletableFuture<Done> done) {}
 
   private record Rank(Table table, Demand.Level demand, long bytesLeft, Set<Piece> pieces) {}
 
@@ -60,7 +63,7 @@ final class LaterTables {
   private final Loan first;
   private final Set<TreeId> absentAtAdoption;
   private final Deque<Landing> landings = new ArrayDeque<>();
-  private volatile Loan loan;
+  private volatile List<Loan> laterLoans = List.of();
 
   /** The mirror's position, or -1 until this replica has applied the adoption. */
   private volatile long position = -1;
@@ -74,7 +77,6 @@ final class LaterTables {
     this.demand = demand;
     store = host.store();
     scheduler = host.scheduler();
-    loan = first;
     feedBuiltAtNanos = scheduler.nanos();
     absentAtAdoption = Set.copyOf(first.laterTrees().values());
   }
@@ -94,20 +96,17 @@ final class LaterTables {
     stopped = true;
   }
 
-  /** Any thread. */
-  Loan loan() {
-    return loan;
+  void useBesideTheFirst(List<Loan> loans) {
+    laterLoans = loans;
   }
 
-  void use(Loan next) {
-    loan = next;
-    LOG.info(
-        "The rest of the seed comes from {}, at position {}",
-        next.checkpoint().holder(),
-        next.checkpoint().tail().position());
-    if (!next.equals(first)) {
-      Failpoints.reach("seed.lender-replaced");
-    }
+  boolean isInUse(Loan loan) {
+    return loan.equals(first) || laterLoans.contains(loan);
+  }
+
+  /** Returns whether the feed has brought the mirror as far as a checkpoint. */
+  boolean hasReached(Loan loan) {
+    return position >= loan.checkpoint().tail().position();
   }
 
   /** Any thread. */
@@ -123,18 +122,27 @@ final class LaterTables {
     return lacking().isEmpty() && landings.isEmpty();
   }
 
-  /** Returns what a checkpoint would still have to send. Any thread. */
-  long bytesLeft(Loan of) {
-    return of.piecesWith(lacking()).mapToLong(Piece::bytesLeft).sum();
+  /** Returns about how much must still be sent. Any thread. */
+  long bytesLeft() {
+    Set<TreeId> lacking = lacking();
+    return first.piecesWith(lacking).mapToLong(this::bytesLeft).sum();
+  }
+
+  private long bytesLeft(Piece piece) {
+    return laterLoans.stream()
+        .flatMap(loan -> loan.like(piece).stream())
+        .mapToLong(piece::bytesLeftBeside)
+        .min()
+        .orElse(piece.bytesLeft());
   }
 
   /** Returns the tables that are still to come, in that order. Any thread. */
   List<String> names() {
-    return ranks().map(rank -> rank.table().name()).toList();
+    return ranks(first).map(rank -> rank.table().name()).toList();
   }
 
   /** Those in demand come first, and of equals the one that will be whole soonest. */
-  private Stream<Rank> ranks() {
+  private Stream<Rank> ranks(Loan loan) {
     Set<TreeId> lacking = lacking();
     Map<TreeId, Piece> pieceOf = new HashMap<>();
     loan.piecesWith(lacking)
@@ -156,35 +164,74 @@ final class LaterTables {
         .sorted(Comparator.comparing(Rank::demand).thenComparingLong(Rank::bytesLeft));
   }
 
-  /** What to copy next, and how much it is wanted. */
-  record Next(Piece piece, Demand.Level demand) {}
-
-  Optional<Next> next() {
-    Set<Piece> copied = landings.stream().map(Landing::piece).collect(Collectors.toSet());
-    return ranks()
-        .flatMap(rank ->
-            Sets.difference(rank.pieces(), copied).stream()
-                .sorted(
-                    Comparator.comparingLong(Piece::bytesLeft)
-                        .thenComparing(piece -> piece.manifest.id()))
-                .map(piece -> new Next(piece, rank.demand())))
-        .findFirst();
+  /** Returns whether somebody has asked for a table that is still to come. */
+  boolean isInDemand() {
+    return ranks(first).anyMatch(rank -> rank.demand() != Demand.Level.UNASKED);
   }
 
-  /** Starts to take in a piece of the present loan, after those before it. */
-  void land(Piece piece, NodeId source) {
-    Loan of = loan;
+  /** Returns whether a piece has a tree that neither is in the store nor on its way there. */
+  boolean awaits(Piece piece) {
+    return Sets.intersection(piece.ownTrees, lacking()).stream()
+        .anyMatch(
+            tree -> landings.stream().noneMatch(each -> each.piece().ownTrees.contains(tree)));
+  }
+
+  /**
+   * Returns what to copy of a loan. Of the pieces that are most in demand, that is the first which
+   * no other lender is sending, if there is one. Only demand breaks off the present piece.
+   */
+  Optional<Piece> next(Loan loan, @Nullable Piece present, List<Piece> taken) {
+    List<Rank> ranks =
+        ranks(loan).filter(rank -> rank.pieces().stream().anyMatch(this::awaits)).toList();
+    Demand.Level highest = ranks.isEmpty() ? Demand.Level.UNASKED : ranks.getFirst().demand();
+    if (highest == Demand.Level.UNASKED && present != null && awaits(present)) {
+      return Optional.of(present);
+    }
+    return ranks.stream()
+        .filter(rank -> rank.demand() == highest)
+        .flatMap(rank ->
+            rank.pieces().stream()
+                .filter(this::awaits)
+                .sorted(
+                    Comparator.comparingLong(Piece::bytesLeft)
+                        .thenComparing(piece -> piece.manifest.id())))
+        .min(
+            Comparator.comparing(
+                piece -> taken.stream().anyMatch(other -> other.hasAny(piece.ownTrees))));
+  }
+
+  /** Starts to take in a whole piece, after those before it. */
+  void land(Loan of, Piece piece, NodeId source) {
+    land(of, piece, source, () -> takeIn(of, piece));
+  }
+
+  /** Does the same for two pieces that have met. If they do not fit, they are left as they were. */
+  void land(Meeting meeting, SeedFiles files) {
+    land(
+        meeting.loan(),
+        meeting.late(),
+        meeting.loan().checkpoint().holder(),
+        () -> takeIn(meeting, files));
+  }
+
+  private void land(Loan of, Piece piece, NodeId source, Runnable work) {
     CompletableFuture<Done> before =
         landings.isEmpty()
             ? CompletableFuture.completedFuture(Done.DONE)
             : landings.getLast().done();
+    Supplier<Done> task =
+        () -> {
+          work.run();
+          return Done.DONE;
+        };
     landings.add(
         new Landing(
+            of,
             piece,
             source,
             before
                 .exceptionally(_ -> Done.DONE)
-                .thenCompose(_ -> scheduler.spawn("seed-landing", () -> takeIn(of, piece)))));
+                .thenCompose(_ -> scheduler.spawn("seed-landing", task))));
   }
 
   /** Returns the oldest landing once, when it has ended. */
@@ -194,7 +241,7 @@ final class LaterTables {
         : Optional.empty();
   }
 
-  private Done takeIn(Loan of, Piece piece) {
+  private void takeIn(Loan of, Piece piece) {
     awaitPosition(of.checkpoint().tail().position());
     Store.Arrival arrival =
         scheduler.await(
@@ -211,7 +258,51 @@ final class LaterTables {
           "the files of " + of.checkpoint().holder() + " do not fit the change log");
     }
     Failpoints.reach("seed.part-arrived");
-    return Done.DONE;
+  }
+
+  private void takeIn(Meeting meeting, SeedFiles files) {
+    try {
+      awaitPosition(meeting.loan().checkpoint().tail().position());
+      Store.Donor.Share early = shareOf(meeting.early(), files);
+      Store.Donor.Share late = shareOf(meeting.late(), files);
+      Store.Arrival arrival =
+          scheduler.await(
+              scheduler.offload(() -> {
+                try (Store.Donor staged = recordsOf(first);
+                    Store.Donor donor = recordsOf(meeting.loan())) {
+                  return donor.bring(late, staged, early, meeting.mix());
+                }
+              }));
+      if (!arrival.complete()) {
+        throw new MismatchException("they do not fit together");
+      }
+    } catch (StoreException | UncheckedIOException | MismatchException e) {
+      LOG.info("A table must come from one lender, and not from two: {}", e.getMessage());
+      meeting.late().keepUnmixed();
+      return;
+    }
+    Failpoints.reach("seed.parts-mixed");
+    Failpoints.reach("seed.part-arrived");
+  }
+
+  private Store.Donor.Share shareOf(Piece piece, SeedFiles files) {
+    return new Store.Donor.Share(
+        Map.copyOf(Maps.filterValues(piece.trees, lacking()::contains)),
+        scheduler.await(files.wholeFiles(piece)));
+  }
+
+  private Store.Donor recordsOf(Loan loan) {
+    loan.head().checkRest(loan.checkpoint().manifest().totalBytes());
+    return store.openPartialDonor(List.of(loan.head().folder));
+  }
+
+  /** Deletes what has come of tables that have since arrived in other files. */
+  void sweep(SeedFiles files) {
+    Set<TreeId> lacking = lacking();
+    Stream.concat(Stream.of(first), laterLoans.stream())
+        .flatMap(loan -> loan.pieces().stream().skip(1))
+        .filter(piece -> piece.isBegun() && piece.bytesLeft() > 0 && !piece.hasAny(lacking))
+        .forEach(files::deletePartial);
   }
 
   private void awaitPosition(long needed) {

@@ -88,6 +88,11 @@ record Loan(FeedRequests.Checkpoint checkpoint, Piece head, List<Piece> pieces) 
     return pieces.stream().filter(piece -> piece.hasAny(trees));
   }
 
+  /** Returns its piece that has the same trees as one of any loan. */
+  Optional<Piece> like(Piece other) {
+    return pieces.stream().filter(piece -> piece.ownTrees.equals(other.ownTrees)).findFirst();
+  }
+
   boolean covers(Set<TreeId> trees) {
     return pieces.stream()
         .flatMap(piece -> piece.trees.values().stream())

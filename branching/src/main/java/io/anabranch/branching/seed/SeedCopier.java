@@ -4,7 +4,6 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.MigrationTables;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.branching.branch.Branch;
-import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.mirror.Adoption;
@@ -21,7 +20,6 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
-import io.anabranch.net.files.FetchListener;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
@@ -31,10 +29,8 @@ import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -288,38 +284,6 @@ public final class SeedCopier implements AutoCloseable {
         .orElse(null);
   }
 
-  /**
-   * Returns the checkpoint that is being copied, unless the copy gives way to builds. Any thread.
-   */
-  public Optional<FeedRequests.Checkpoint> awaitedCheckpoint() {
-    return Optional.ofNullable(copy)
-        .filter(present -> present.priority() == Priority.AWAITED)
-        .map(present -> present.later().loan().checkpoint());
-  }
-
-  /** Returns what another checkpoint would have to send. Any thread. */
-  public long bytesNeededFrom(FeedRequests.Checkpoint rival) {
-    return arriving()
-        .map(present -> present.later().bytesLeft(Loan.later(present.seed, files, rival)))
-        .orElse(rival.manifest().totalBytes());
-  }
-
-  /**
-   * Takes the tables that are still to come from another checkpoint, if it has them. Any thread.
-   */
-  public boolean changeLender(FeedRequests.Checkpoint rival) {
-    SeedCopy present = arriving().orElse(null);
-    if (present == null) {
-      return false;
-    }
-    Loan loan = Loan.later(present.seed, files, rival);
-    boolean covers = loan.covers(present.later().lacking());
-    if (covers) {
-      present.changeLender(loan);
-    }
-    return covers;
-  }
-
   /** Removes what a crash left behind. The peers may still need the files of the last seed. */
   private void sweep(MirrorState.@Nullable Seed seed) {
     swept = true;
@@ -378,30 +342,6 @@ public final class SeedCopier implements AutoCloseable {
     return NEVER;
   }
 
-  /** Starts to copy a checkpoint that may become the seed, until it is cancelled. Any thread. */
-  public CompletableFuture<Void> tryOut(
-      FeedRequests.Checkpoint checkpoint, FetchListener listener) {
-    String id = checkpoint.manifest().id();
-    Piece piece =
-        arriving()
-            .flatMap(present ->
-                Loan.later(present.seed, files, checkpoint)
-                    .piecesWith(present.later().lacking())
-                    .max(Comparator.comparingLong(Piece::bytesLeft)))
-            .orElseGet(() -> {
-              files.linger(id);
-              return new Piece(checkpoint.manifest(), files.folder(id), Map.of());
-            });
-    return files.fetch(checkpoint.holder(), piece, () -> Priority.AWAITED, listener);
-  }
-
-  /** Deletes what a trial has copied of a checkpoint that will not be used. Any thread. */
-  public void dropTrial(FeedRequests.Checkpoint checkpoint) {
-    arriving()
-        .ifPresent(
-            present -> Loan.later(present.seed, files, checkpoint).pieces().forEach(files::delete));
-  }
-
   /** Returns whether it has no seed's files left. Any thread. */
   public boolean settled() {
     return files.isEmpty();
@@ -411,12 +351,6 @@ public final class SeedCopier implements AutoCloseable {
   public long bytesCopied() {
     SeedCopy present = copy;
     return present == null ? 0 : present.bytesCopied();
-  }
-
-  /** Returns whether it is waiting for a file's bytes. Any thread. */
-  public boolean isFetching() {
-    SeedCopy present = copy;
-    return present != null && present.isFetching();
   }
 
   /** Returns why the files are not arriving, if that is so. */
@@ -520,8 +454,8 @@ public final class SeedCopier implements AutoCloseable {
     return CompletableFuture.completedFuture(new Answer(holding, bytesCopied()));
   }
 
-  /** Returns whether that seed is the one under way. Any thread. */
-  public boolean isCopying(long generation) {
+  /** Returns whether that seed is the one under way. */
+  private boolean isCopying(long generation) {
     SeedCopy present = copy;
     return present != null && present.seed.generation() == generation;
   }

@@ -3,7 +3,6 @@ package io.anabranch.branching.seed;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Priority;
-import io.anabranch.base.worker.WorkerTask;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.mirror.MirrorState;
 import io.anabranch.branching.support.Checkpoints;
@@ -12,10 +11,10 @@ import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
 import io.anabranch.net.files.FetchListener;
+import io.anabranch.net.files.FileManifest;
 import io.anabranch.net.files.FileTransfer;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.ShardHost;
-import io.anabranch.store.FileCheck;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
 import java.nio.file.Path;
@@ -26,10 +25,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,12 +45,6 @@ final class SeedCopy {
   static final Duration RETRY = Duration.ofMillis(500);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration LANDING_POLL = Duration.ofMillis(10);
-
-  /** These take about two seconds, and leaving a lender loses the piece under way. */
-  private static final int FAILURES_OF_A_LENDER = 3;
-
-  /** If so many checkpoints do not fit, only a new seed will. */
-  private static final int MOST_MISMATCHES = 2;
 
   /** What the copies of one replica share. */
   record Means(
@@ -74,11 +67,12 @@ final class SeedCopy {
   private final boolean needsMajority;
   private final SeedSources sources;
   private final Progress progress;
-  private final Lenders lenders;
   private final Loan first;
   private final LaterTables later;
   private final TimeLeft timeLeft;
-  private final AtomicReference<@Nullable Loan> faster = new AtomicReference<>();
+  private final Borrowing borrowing;
+  private final Map<NodeId, Long> bytesBySource = new ConcurrentHashMap<>();
+  private volatile long lastBytesAtNanos;
   private volatile boolean whole;
   private volatile boolean wanted = true;
   private volatile boolean building;
@@ -92,10 +86,7 @@ final class SeedCopy {
   private volatile boolean stopped;
   private volatile boolean onlyHope;
   private volatile boolean wantsSnapshot;
-  private boolean recalled;
   private boolean lenderSpoiled;
-  private int lenderFailures;
-  private int mismatches;
 
   SeedCopy(MirrorState.Seed seed, BuildQuorum quorum, boolean isMirror, Means means) {
     awaited = means.awaited();
@@ -105,13 +96,13 @@ final class SeedCopy {
     transport = means.transport();
     files = means.files();
     peers = means.peers();
-    lenders = means.lenders();
     store = host.store();
     scheduler = host.scheduler();
     progress = new Progress(scheduler);
     sources = new SeedSources(scheduler, peers.all(), peers.before(), lender());
     first = Loan.of(seed, files);
     later = new LaterTables(seed, first, host, means.demand());
+    borrowing = new Borrowing(seed, first, later, means, new Borrowed());
     timeLeft = new TimeLeft(scheduler::nanos, this::bytesLeft);
     adopted = isMirror;
     staged = isMirror || store.staged().containsAll(seed.localTrees());
@@ -148,12 +139,8 @@ final class SeedCopy {
     return Math.max(0, seed.checkpoint().manifest().totalBytes() - bytesLeft());
   }
 
-  boolean isFetching() {
-    return !fetch.isDone();
-  }
-
   private long bytesLeft() {
-    return (staged ? 0 : first.head().bytesLeft()) + later.bytesLeft(later.loan());
+    return (staged ? 0 : first.head().bytesLeft()) + later.bytesLeft();
   }
 
   @Nullable Long secondsLeft() {
@@ -165,12 +152,6 @@ final class SeedCopy {
    */
   void setBuilding(boolean now) {
     building = now;
-  }
-
-  /** Takes the remaining tables from another checkpoint. */
-  void changeLender(Loan next) {
-    faster.set(next);
-    fetch.cancel(false);
   }
 
   @Nullable RuntimeException failure() {
@@ -216,6 +197,7 @@ final class SeedCopy {
   }
 
   Done run() {
+    long startNanos = scheduler.nanos();
     boolean flushed = false;
     while (!stopped && !isWhole() && !(step instanceof SeedSources.GoWithout)) {
       try {
@@ -244,9 +226,24 @@ final class SeedCopy {
         scheduler.sleep(RETRY);
       }
     }
-    borrow(first);
+    borrowing.end();
+    if (isWhole() && !bytesBySource.isEmpty()) {
+      logEnd(Duration.ofNanos(scheduler.nanos() - startNanos));
+    }
     failure = null;
     return Done.DONE;
+  }
+
+  private void logEnd(Duration took) {
+    LOG.info(
+        "Shard {} has its whole seed after {} ms, of which the last {} brought no bytes. It took {}",
+        host.shard(),
+        took.toMillis(),
+        Duration.ofNanos(scheduler.nanos() - lastBytesAtNanos).toMillis(),
+        bytesBySource.entrySet().stream()
+            .map(sent -> "%,d bytes from %s".formatted(sent.getValue(), sent.getKey()))
+            .sorted()
+            .collect(Collectors.joining(" and ")));
   }
 
   /**
@@ -266,50 +263,33 @@ final class SeedCopy {
 
   private void fetchAsLeader() {
     wantsSnapshot = false;
-    if (!recalled) {
-      recalled = true;
-      scheduler
-          .await(scheduler.offload(() -> files.recall(id())))
-          .map(checkpoint -> Loan.later(seed, files, checkpoint))
-          .filter(loan -> loan.covers(later.lacking()))
-          .ifPresent(this::borrow);
-    }
-    Optional.ofNullable(faster.getAndSet(null)).ifPresent(this::borrow);
-    if (lenderFailures >= FAILURES_OF_A_LENDER) {
-      borrow(Loan.later(seed, files, lenders.leaseCheckpoint(later.loan().checkpoint().holder())));
-      if (mismatches >= MOST_MISMATCHES || !later.loan().covers(later.lacking())) {
-        giveUp("lost");
-        return;
-      }
-    }
-    NodeId holder = later.loan().checkpoint().holder();
-    step = new SeedSources.Copy(holder);
-    long left = bytesLeft();
-    try {
-      copyFrom(holder);
-    } catch (CallException | FileTransfer.SourceGoneException e) {
-      lenderFailures = bytesLeft() < left ? 1 : lenderFailures + 1;
-      throw e;
+    wanted = later.isInDemand();
+    step = new SeedSources.Copy(borrowing.lender());
+    timeLeft.look();
+    if (!borrowing.step()) {
+      giveUp("lost");
     }
   }
 
-  /** Leaves the present checkpoint, with whatever had not been copied whole. */
-  private void borrow(Loan next) {
-    Loan old = later.loan();
-    if (!old.equals(next)) {
-      lenderFailures = 0;
-      // Peers copy the first checkpoint's whole pieces, and a landing reads its own.
-      boolean keepsWhole = old.equals(first) || later.isLanding();
-      old.pieces().forEach(keepsWhole ? files::deletePartial : files::delete);
-      if (!old.equals(first)) {
-        lenders.release(old.checkpoint());
-      }
-      scheduler.await(
-          scheduler.offload(() -> {
-            files.remember(id(), next.equals(first) ? null : next.checkpoint());
-            return Done.DONE;
-          }));
-      later.use(next);
+  private final class Borrowed implements Borrowing.Copy {
+    @Override
+    public CompletableFuture<Void> fetch(NodeId source, Piece piece) {
+      return startFetch(source, piece);
+    }
+
+    @Override
+    public void conclude(NodeId source, Loan loan, Piece piece, CompletableFuture<Void> ended) {
+      takingIn(loan, piece, source, () -> scheduler.await(ended));
+    }
+
+    @Override
+    public Priority priority() {
+      return SeedCopy.this.priority();
+    }
+
+    @Override
+    public @Nullable Long secondsLeft() {
+      return SeedCopy.this.secondsLeft();
     }
   }
 
@@ -322,7 +302,7 @@ final class SeedCopy {
 
   /** A follower may be anywhere in the log, so only the checkpoint that the log names will do. */
   private void fillIn() {
-    borrow(first);
+    borrowing.end();
     Map<NodeId, SeedRequests.Answer> answers =
         scheduler.await(peers.ask(new SeedRequests.Seek(seed.generation())));
     noteHolders(answers);
@@ -394,20 +374,27 @@ final class SeedCopy {
   private void reviewLanding() {
     later
         .takeEnded()
-        .ifPresent(landing ->
-            takingIn(landing.piece(), landing.source(), () -> scheduler.await(landing.done())));
+        .ifPresent(landing -> {
+          takingIn(
+              landing.loan(),
+              landing.piece(),
+              landing.source(),
+              () -> scheduler.await(landing.done()));
+          later.sweep(files);
+        });
   }
 
-  /** Copies one piece. */
+  /** Copies one piece of the checkpoint that the log names. */
   private void copyFrom(NodeId source) {
     if (staged) {
       later
-          .next()
+          .next(first, null, List.of())
           .ifPresentOrElse(next -> copyLater(source, next), () -> scheduler.sleep(LANDING_POLL));
       return;
     }
     download(source, first.head(), () -> false);
     takingIn(
+        first,
         first.head(),
         source,
         () -> {
@@ -418,43 +405,38 @@ final class SeedCopy {
     host.loop().execute(host::retryApply);
   }
 
-  private void copyLater(NodeId source, LaterTables.Next next) {
-    download(source, later.loan().head(), () -> false);
+  private void copyLater(NodeId source, Piece piece) {
+    download(source, first.head(), () -> false);
     Failpoints.reach("seed.part-begun");
-    download(source, next.piece(), () -> isOvertaken(next.piece()));
+    download(source, piece, () -> !later.next(first, piece, List.of()).equals(Optional.of(piece)));
     Failpoints.reach("seed.part-copied");
-    later.land(next.piece(), source);
-  }
-
-  private boolean isOvertaken(Piece piece) {
-    Optional<LaterTables.Next> urgent =
-        later.next().filter(next -> next.demand() != Demand.Level.UNASKED);
-    wanted = urgent.isPresent();
-    return urgent.filter(next -> !next.piece().equals(piece)).isPresent();
+    later.land(first, piece, source);
   }
 
   /** Runs a step that reads a piece's files, and deletes them if they turn out to be of no use. */
-  private void takingIn(Piece piece, NodeId source, Runnable work) {
+  private void takingIn(Loan loan, Piece piece, NodeId source, Runnable work) {
     try {
       work.run();
     } catch (StoreException | LaterTables.MismatchException e) {
       scheduler.await(files.delete(piece));
       if (StoreException.isDamage(e) || e instanceof LaterTables.MismatchException) {
-        spoil(piece, source, e);
+        spoil(loan, piece, source, e);
       }
       throw e;
     }
   }
 
+  private CompletableFuture<Void> startFetch(NodeId source, Piece piece) {
+    return files.fetch(source, piece, this::priority, new Arrivals(source, piece));
+  }
+
   private void download(NodeId source, Piece piece, BooleanSupplier overtaken) {
     progress.touch();
-    CompletableFuture<Void> running =
-        files.fetch(source, piece, this::priority, new Arrivals(piece));
+    CompletableFuture<Void> running = startFetch(source, piece);
     fetch = running;
-    boolean asLeader = leading && (staged || !adopted);
     for (long askedAtNanos = scheduler.nanos(); !running.isDone(); ) {
-      boolean leads = leading && (staged || !adopted);
-      if (!isNeeded() || (staged && leads != asLeader) || overtaken.getAsBoolean()) {
+      boolean leads = leading && !adopted;
+      if (!isNeeded() || (staged && leading) || overtaken.getAsBoolean()) {
         running.cancel(false);
       } else if (!leads && !progress.moving()) {
         running.cancel(false);
@@ -472,7 +454,7 @@ final class SeedCopy {
         askPeers(source, running);
       }
     }
-    takingIn(piece, source, () -> scheduler.await(running));
+    takingIn(first, piece, source, () -> scheduler.await(running));
   }
 
   /**
@@ -512,16 +494,26 @@ final class SeedCopy {
    * copy's pace limits this work too.
    */
   private final class Arrivals implements FetchListener {
+    private final NodeId source;
     private final Piece piece;
 
-    Arrivals(Piece piece) {
+    Arrivals(NodeId source, Piece piece) {
+      this.source = source;
       this.piece = piece;
+    }
+
+    @Override
+    public List<FileManifest.Entry> inOrder(FileManifest manifest) {
+      return piece.inOrder();
     }
 
     @Override
     public void holds(long bytes) {
       progress.touch();
-      if (piece.reach(bytes)) {
+      long more = piece.reach(bytes);
+      if (more > 0) {
+        bytesBySource.merge(source, more, Long::sum);
+        lastBytesAtNanos = scheduler.nanos();
         failure = null;
         wantsSnapshot = false;
       }
@@ -529,16 +521,7 @@ final class SeedCopy {
 
     @Override
     public void arrived(Path file) {
-      check(file, FileCheck::runHere);
-    }
-
-    @Override
-    public void streamed(Path file, Consumer<WorkerTask<?>> worker) {
-      check(file, worker);
-    }
-
-    private void check(Path file, Consumer<? super FileCheck> run) {
-      piece.check(file, seed.checkpoint().manifest().totalBytes(), run);
+      piece.check(file, seed.checkpoint().manifest().totalBytes());
       progress.touch();
     }
   }
@@ -559,20 +542,18 @@ final class SeedCopy {
   }
 
   /** Damaged files are not copied twice. A leader takes another checkpoint instead. */
-  private void spoil(Piece piece, NodeId source, RuntimeException cause) {
-    Loan loan = later.loan();
-    if (!loan.pieces().contains(piece)) {
+  private void spoil(Loan loan, Piece piece, NodeId source, RuntimeException cause) {
+    if (!later.isInUse(loan)) {
       return;
     }
     if (staged) {
       // The fault may be in the records, which every piece is read with.
       scheduler.await(files.delete(loan.head()));
     }
-    mismatches += cause instanceof LaterTables.MismatchException ? 1 : 0;
     sources.spoiled(source);
     if (source.equals(loan.checkpoint().holder())) {
       lenderSpoiled = true;
-      lenderFailures = FAILURES_OF_A_LENDER;
+      borrowing.spoil(loan, cause instanceof LaterTables.MismatchException);
       transport.call(source, host.shard(), new FeedRequests.InspectFiles(), REPORT_TIMEOUT);
     }
   }

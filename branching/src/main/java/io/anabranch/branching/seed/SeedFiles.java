@@ -138,13 +138,17 @@ public final class SeedFiles implements AutoCloseable {
     return transfer.fetch(List.of(source), piece.manifest, piece.folder, priority, listener);
   }
 
+  CompletableFuture<Path> wholeFiles(Piece piece) {
+    return transfer.wholeFiles(piece.folder);
+  }
+
   /** Removes a copy that cannot be used, whole or not. */
   CompletableFuture<Done> delete(Piece piece) {
     piece.forget();
     return transfer.delete(piece.folder);
   }
 
-  /** Removes what has come of a piece unless it is whole, also by a trial or before a crash. */
+  /** Removes what has come of a piece unless it is whole, also before a crash. */
   CompletableFuture<Done> deletePartial(Piece piece) {
     if (piece.bytesLeft() > 0) {
       piece.forget();

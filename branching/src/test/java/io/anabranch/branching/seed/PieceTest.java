@@ -17,7 +17,7 @@ class PieceTest {
   @TempDir Path folder;
 
   @Test
-  void theFilesThatATrialLeftOfOtherPiecesAreDeleted() throws IOException {
+  void theFilesThatAnEarlierReleaseLeftOfOtherPiecesAreDeleted() throws IOException {
     Path own = Files.writeString(folder.resolve("CURRENT"), "the head's");
     Piece head = pieceOfPresentFiles();
     Files.writeString(folder.resolve("000012.sst"), "a later table's");

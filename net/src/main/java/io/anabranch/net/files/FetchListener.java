@@ -1,8 +1,7 @@
 package io.anabranch.net.files;
 
-import io.anabranch.base.worker.WorkerTask;
 import java.nio.file.Path;
-import java.util.function.Consumer;
+import java.util.List;
 
 /** Hears how a fetch goes, from several threads at once. */
 @FunctionalInterface
@@ -10,14 +9,17 @@ public interface FetchListener {
   /** Hears the bytes held so far. */
   void holds(long bytes);
 
+  /** Returns a manifest's files in the order in which they are to come. */
+  default List<FileManifest.Entry> inOrder(FileManifest manifest) {
+    return manifest.files();
+  }
+
   /**
    * Gets each file once it is whole, while others are arriving. It may block, and what it throws
    * ends the fetch. A folder that was whole already gives none.
    */
   default void arrived(Path file) {}
 
-  /** Takes the place of {@link #arrived} for a file that the worker fetched, and can go on with. */
-  default void streamed(Path file, Consumer<WorkerTask<?>> worker) {
-    arrived(file);
-  }
+  /** Hears that the worker has fetched a file, before {@link #arrived} does. */
+  default void streamed(Path file) {}
 }

@@ -172,6 +172,15 @@ public final class FileTransfer {
     return result;
   }
 
+  /** Returns where a folder's whole files lie, once its fetches have ended, finished or not. */
+  public CompletableFuture<Path> wholeFiles(Path folder) {
+    return inTurn(
+        folder,
+        () ->
+            scheduler.offload(
+                () -> Files.exists(folder) ? folder : FolderFetch.wholeFilesIn(partial(folder))));
+  }
+
   /** Deletes a folder, whole or not, once its fetches have ended. */
   public CompletableFuture<Done> delete(Path folder) {
     return deleteInTurn(folder, List.of(folder, partial(folder)));

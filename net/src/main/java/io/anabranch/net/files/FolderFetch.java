@@ -83,8 +83,8 @@ final class FolderFetch {
     partial = FileTransfer.partial(folder);
     label = partial.resolve("manifest");
     pieces = partial.resolve("pieces");
-    whole = partial.resolve("whole");
-    remaining = new ConcurrentLinkedQueue<>(manifest.files());
+    whole = wholeFilesIn(partial);
+    remaining = new ConcurrentLinkedQueue<>(listener.inOrder(manifest));
   }
 
   /**
@@ -105,6 +105,10 @@ final class FolderFetch {
                 .toArray(CompletableFuture<?>[]::new)));
     onDisk(this::publish);
     return manifest.totalBytes();
+  }
+
+  static Path wholeFilesIn(Path partial) {
+    return partial.resolve("whole");
   }
 
   private Done prepare() throws IOException {
@@ -146,10 +150,12 @@ final class FolderFetch {
     Path target = whole.resolve(file.name());
     if (Files.exists(target)) {
       listener.holds(bytesHeld.addAndGet(file.bytes()));
-    } else if (!Files.exists(draft) && copyInWorker(file, draft, target)) {
-      return;
     } else {
-      copyByCalls(file, draft);
+      if (!Files.exists(draft) && copyInWorker(file)) {
+        listener.streamed(target);
+      } else {
+        copyByCalls(file, draft);
+      }
       keep(draft, target);
     }
     onDisk(() -> {
@@ -181,7 +187,7 @@ final class FolderFetch {
   }
 
   /** A copy that nobody waits for is slow, and so costs the node little. */
-  private boolean copyInWorker(FileManifest.Entry file, Path draft, Path target) {
+  private boolean copyInWorker(FileManifest.Entry file) {
     requireWanted();
     WorkerRoute route = source.workerRoute().orElse(null);
     if (route == null
@@ -191,14 +197,7 @@ final class FolderFetch {
       return false;
     }
     try {
-      if (!stream(route, file)) {
-        return false;
-      }
-      keep(draft, target);
-      return onDisk(() -> {
-        listener.streamed(target, task -> route.worker().run(task, new StreamOrder()));
-        return true;
-      });
+      return stream(route, file);
     } finally {
       STREAMS.release();
     }

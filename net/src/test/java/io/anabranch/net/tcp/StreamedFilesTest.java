@@ -12,7 +12,6 @@ import io.anabranch.base.worker.NodeWorker;
 import io.anabranch.base.worker.ProcessWorker;
 import io.anabranch.base.worker.Worker;
 import io.anabranch.base.worker.WorkerSetup;
-import io.anabranch.base.worker.WorkerTask;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -39,7 +38,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -212,7 +210,7 @@ class StreamedFilesTest {
           }
 
           @Override
-          public void streamed(Path file, Consumer<WorkerTask<?>> itsWorker) {
+          public void streamed(Path file) {
             streamed.add(file.getFileName().toString());
           }
         };

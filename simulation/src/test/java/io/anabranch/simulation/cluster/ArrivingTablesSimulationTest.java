@@ -42,6 +42,7 @@ class ArrivingTablesSimulationTest {
           "seed.part-copied",
           "store.arriving",
           "seed.part-arrived",
+          "seed.second-lender",
           "seed.lender-replaced");
 
   @Test
@@ -50,8 +51,8 @@ class ArrivingTablesSimulationTest {
   }
 
   @Test
-  void aRivalThatSendsEverythingDuringItsTrialBecomesTheSeed() {
-    Seeds.runInForks(2, SilentLender.class, "seed.trial");
+  void aLenderThatFallsSilentBeforeTheHeadCostsOnlyTime() {
+    Seeds.runInForks(2, SilentLender.class, "silenced");
   }
 
   @Test
@@ -164,12 +165,12 @@ class ArrivingTablesSimulationTest {
   }
 
   @Test
-  void aTrialThatIsLostLeavesNoPieces() {
-    Seeds.runInForks(1, LostTrial.class);
+  void aSecondLenderLeavesNoPieces() {
+    Seeds.runInForks(1, SlowSecondLender.class);
   }
 
-  /** The lender falls silent at the first large table, and the rivals once their trial begins. */
-  private static final class LostTrial implements Consumer<World> {
+  /** The lender falls silent at the first large table, and all others once one has joined. */
+  private static final class SlowSecondLender implements Consumer<World> {
     @Override
     public void accept(World world) {
       var lender = new AtomicReference<NodeId>();
@@ -184,7 +185,7 @@ class ArrivingTablesSimulationTest {
               cluster.network.delay(
                   (from, to) -> from.equals(lender.get()) && to.name().startsWith("b"),
                   Duration.ofSeconds(10));
-            } else if (step.equals("seed.trial") && !tried.getAndSet(true)) {
+            } else if (step.equals("seed.second-lender") && !tried.getAndSet(true)) {
               cluster.network.delay(
                   (from, to) -> from.name().startsWith("p") && to.name().startsWith("b"),
                   Duration.ofSeconds(4));
@@ -202,10 +203,10 @@ class ArrivingTablesSimulationTest {
                 director.sleep(Duration.ofMillis(100));
               }
               Set<Path> rivals = laterCheckpoints(cluster);
+              archives.audit();
               director.sleep(Duration.ofSeconds(3));
               Set<Path> kept = Sets.intersection(laterCheckpoints(cluster), rivals);
-              world.check(kept.isEmpty(), "what a lost trial copied is deleted", kept);
-              archives.audit();
+              world.check(kept.isEmpty(), "what a second lender sent is deleted", kept);
             });
       }
     }
@@ -532,8 +533,7 @@ class ArrivingTablesSimulationTest {
               cluster.network.delay(
                   (from, to) -> from.equals(silent) && to.name().startsWith("b"),
                   Duration.ofSeconds(10));
-            } else if (step.equals("seed.trial")) {
-              world.count(step);
+              world.count("silenced");
             }
           });
         }

@@ -22,7 +22,6 @@ class LostSeedSimulationTest {
   private static final Set<String> STEPS =
       Set.of(
           "seed.begun",
-          "seed.trial",
           "seed.copied",
           "seed.staged",
           "seed.adopted",
@@ -32,7 +31,7 @@ class LostSeedSimulationTest {
 
   @Test
   void ownWritesAndPositionsOutliveTheOnlyCopy() {
-    Seeds.runInForks(SEEDS, Scenario.class, "seed.trial", "seed.given-up", "seed.filled", "merge");
+    Seeds.runInForks(SEEDS, Scenario.class, "silenced", "seed.given-up", "seed.filled", "merge");
   }
 
   private static final class Scenario implements Consumer<World> {
@@ -92,6 +91,7 @@ class LostSeedSimulationTest {
           NodeId silent = lender.id;
           lender = null;
           cluster.network.cut((from, to) -> from.equals(silent) && to.equals(machine.id), SILENCE);
+          world.count("silenced");
         }
         if (step.equals("seed.staged")) {
           seeded.add(machine);

@@ -96,8 +96,7 @@ class MoveSimulationTest {
     return Files.exists(node.folder().resolve(HeldReplicas.folderName(shard)));
   }
 
-  private static MoveList apply(
-      World world, Client client, SimulatedProcess director, String file) {
+  static MoveList apply(World world, Client client, SimulatedProcess director, String file) {
     while (true) {
       try {
         MoveList planned = client.call(Endpoint.CONFIG_APPLY, "", new MoveList.Apply(file));
@@ -118,7 +117,7 @@ class MoveSimulationTest {
     }
   }
 
-  private static String file(Cluster cluster, int replicas, List<Machine> without) {
+  static String file(Cluster cluster, int replicas, List<Machine> without) {
     var text =
         new StringBuilder(
             "version = 1\nshards = %d\nreplicas = %d\n".formatted(cluster.shardCount(), replicas));

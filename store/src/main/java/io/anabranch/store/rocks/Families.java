@@ -20,6 +20,8 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.rocksdb.*;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -35,6 +37,7 @@ public final class Families {
   private final Rocks.Use use;
   private final Map<Long, ColumnFamilyHandle> handles = new ConcurrentHashMap<>();
   private final Set<Long> reserved = ConcurrentHashMap.newKeySet();
+  private final Set<Long> resting = ConcurrentHashMap.newKeySet();
   private final LiveCompactions compactions = new LiveCompactions();
   private final LongKeys longKeys = new LongKeys();
   private final AtomicLong next;
@@ -115,6 +118,12 @@ public final class Families {
     return rocks.call(db -> db.getColumnFamilyMetaData(handle(family)).fileCount() == 0);
   }
 
+  public boolean deletesRanges(long family) {
+    return rocks.call(db ->
+        db.getPropertiesOfAllTables(handle(family)).values().stream()
+            .anyMatch(table -> table.getNumRangeDeletions() > 0));
+  }
+
   public long entriesInFiles(long family) {
     return rocks.call(db ->
         db.getPropertiesOfAllTables(handle(family)).values().stream()
@@ -170,8 +179,29 @@ public final class Families {
 
   /** Like {@link #create}, with hard links to the files of another database's family. */
   public long importFrom(Rocks donor, long family, Path scratch) {
+    return importAs(next.getAndIncrement(), donor, family, scratch);
+  }
+
+  /** Like {@link #importFrom}, but nothing is compacted until {@link #endRest} or a restart. */
+  public long importAtRest(Rocks donor, long family, Path scratch) {
+    long as = next.getAndIncrement();
+    resting.add(as);
+    return importAs(as, donor, family, scratch);
+  }
+
+  public void endRest(long family) {
+    rocks.run(db -> {
+      synchronized (this) {
+        if (resting.remove(family) && handles.containsKey(family) && !tuning.repeatable()) {
+          db.enableAutoCompaction(List.of(handle(family)));
+        }
+      }
+    });
+  }
+
+  private long importAs(long as, Rocks donor, long family, Path scratch) {
     return rocks.call(db -> {
-      var mark = new ImportMark(Path.of(db.getName()), next.getAndIncrement());
+      var mark = new ImportMark(Path.of(db.getName()), as);
       mark.set();
       link(donor, family, scratch, mark.family());
       Failpoints.reach("store.linked");
@@ -225,7 +255,9 @@ public final class Families {
   private synchronized long addNow(long family, Creation creation) throws RocksDBException {
     ColumnFamilyHandle handle =
         creation.create(
-            new ColumnFamilyDescriptor(name(family), tuning.familyOptions(family, use)));
+            new ColumnFamilyDescriptor(
+                name(family),
+                tuning.familyOptions(family, resting.contains(family) ? Rocks.Use.COPY : use)));
     reserved.add(family);
     handles.put(family, handle);
     return family;
@@ -291,6 +323,18 @@ public final class Families {
                 db.compactRange(handle, space.lowerBound(range), space.upperBound(range), options);
               }
             }));
+  }
+
+  /** Merges one file with those that it overlaps in a lower level. Blocks. */
+  public void sink(long family, String file, int level) {
+    rocks.run(db -> {
+      try (var options =
+          new CompactionOptions()
+              .setCompression(CompressionType.LZ4_COMPRESSION)
+              .setOutputFileSizeLimit(Tuning.FILE_BYTES)) {
+        db.compactFiles(options, handle(family), List.of(file), level, 0, null);
+      }
+    });
   }
 
   /** Keeps the number of open files in proportion to their bytes. */

@@ -77,6 +77,10 @@ final class Format {
     }
     CRC32C crc = new CRC32C();
     crc.update(block, from, length + 1);
+    return masked(crc);
+  }
+
+  static int masked(CRC32C crc) {
     return Integer.rotateRight((int) crc.getValue(), 15) + CRC_MASK;
   }
 }

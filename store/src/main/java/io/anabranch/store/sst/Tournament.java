@@ -1,6 +1,7 @@
 package io.anabranch.store.sst;
 
 import io.anabranch.store.rocks.Chunk;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -23,7 +24,8 @@ final class Tournament {
   private int lastWinner = -1;
 
   Tournament(List<? extends Versions.Source> sources) {
-    runs = sources.stream().map(Run::new).toArray(Run[]::new);
+    runs = new Run[sources.size()];
+    Arrays.setAll(runs, rank -> new Run(sources.get(rank), rank));
     heads = new long[runs.length];
     losers = new int[runs.length];
     for (int run = 0; run < runs.length; run++) {
@@ -103,6 +105,10 @@ final class Tournament {
 
   private static final class Run {
     private final Versions.Source source;
+
+    /** Decides between equal numbers, which files of two replicas can have: see {@link Layers}. */
+    private final int rank;
+
     private final Versions versions = new Versions();
     private int at;
     private boolean ended;
@@ -113,7 +119,8 @@ final class Tournament {
      */
     private boolean hidden;
 
-    Run(Versions.Source source) {
+    Run(Versions.Source source, int rank) {
+      this.rank = rank;
       this.source = source;
     }
 
@@ -144,7 +151,8 @@ final class Tournament {
       if (order != 0) {
         return order < 0;
       }
-      boolean newer = versions.sequence(at) > other.versions.sequence(other.at);
+      long lead = versions.sequence(at) - other.versions.sequence(other.at);
+      boolean newer = lead != 0 ? lead > 0 : rank > other.rank;
       (newer ? other : this).hidden = true;
       return newer;
     }

@@ -1,0 +1,180 @@
+package io.anabranch.simulation.cluster;
+
+import io.anabranch.api.Endpoint;
+import io.anabranch.api.Messages;
+import io.anabranch.base.Folders;
+import io.anabranch.branching.production.LogRetention;
+import io.anabranch.simulation.Seeds;
+import io.anabranch.simulation.SimulatedProcess;
+import io.anabranch.simulation.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Tables of many files come slowly from two lenders, under writes. Each seed has one kind of
+ * trouble, at random steps of the copy.
+ */
+class TwoLendersSimulationTest {
+  private enum Trouble {
+    NONE,
+    SILENT_LENDER,
+    RESTARTED_LENDER,
+    DAMAGED_LENDER,
+    CRASHED_RECEIVER,
+    SWAP,
+    MOVE,
+    PAUSE
+  }
+
+  private static final Set<String> STEPS =
+      Set.of("seed.second-lender", "seed.parts-met", "store.arriving", "seed.parts-mixed");
+
+  @Test
+  void aBranchIsRightWhoeverSentItsFiles() {
+    Seeds.runInForks(
+        Trouble.values().length,
+        Scenario.class,
+        "seed.second-lender",
+        "seed.parts-mixed",
+        "strike");
+  }
+
+  private static final class Scenario implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      try (var cluster = Cluster.moving(world, new LogRetention(1 << 30, Duration.ofDays(1)), 3)) {
+        world.run(Duration.ofMinutes(10), director -> new Play(world, cluster, director).run());
+      }
+    }
+  }
+
+  private static final class Play {
+    private final World world;
+    private final Cluster cluster;
+    private final SimulatedProcess director;
+    private final Client client;
+    private final Trouble trouble;
+    private final List<Machine> lenders = new ArrayList<>();
+    private final Set<Machine> slow = new HashSet<>();
+    private int strikesLeft = 3;
+    private int mixed;
+
+    Play(World world, Cluster cluster, SimulatedProcess director) {
+      this.world = world;
+      this.cluster = cluster;
+      this.director = director;
+      client = new Client(world, cluster, director);
+      trouble = Trouble.values()[(int) (world.seed() % Trouble.values().length)];
+    }
+
+    void run() {
+      var archives = new Archives(world, client);
+      archives.run(
+          "INSERT INTO letters SELECT id + 1000 * i, n, words FROM scans, generate_series(1, 3) i");
+      // A merge leaves each table in many files of the lowest level.
+      client.merge(
+          "wide",
+          Archives.TABLES.stream()
+              .map("ALTER TABLE %s ALTER n TYPE bigint USING n + 1"::formatted)
+              .collect(Collectors.joining(";")));
+      client.finish(client.call(Endpoint.DROP, "wide"));
+      archives.change();
+      director.sleep(Duration.ofSeconds(5));
+      cluster.machines().forEach(machine -> machine.onFailpoint(this::atStep));
+      var branch = new Messages.CreateBranch(trouble == Trouble.PAUSE, null);
+      client.finish(client.call(Endpoint.CREATE, Developer.CHANGED, branch));
+      if (trouble != Trouble.PAUSE) {
+        for (int round = 0; round < 10; round++) {
+          archives.change();
+          director.sleep(Duration.ofSeconds(2));
+          if (round == 3) {
+            disturb();
+          }
+        }
+        var now = new Messages.WaitFor(client.positions());
+        client.callUntil(Endpoint.WAIT, Developer.CHANGED, now, Messages.Waited::reached);
+      }
+      archives.audit();
+      world.check(trouble != Trouble.NONE || mixed > 0, "a table came from both lenders");
+    }
+
+    private void disturb() {
+      if (trouble == Trouble.SWAP) {
+        client.merge("index", "CREATE INDEX ON letters (n)");
+      } else if (trouble == Trouble.MOVE) {
+        var leaving = List.of(world.pick(lenders));
+        MoveSimulationTest.apply(
+            world, client, director, MoveSimulationTest.file(cluster, 3, leaving));
+      }
+    }
+
+    private void atStep(Machine machine, String step) {
+      world.check(!step.equals("seed.given-up"), "a sound mirror is kept", machine.id);
+      // Heads come at once, and other files slowly.
+      if (step.equals("seed.part-begun")) {
+        slow.add(machine);
+      } else if (step.equals("seed.second-lender")) {
+        slow.remove(machine);
+      }
+      if (step.equals("seed.checkpointed")) {
+        lenders.add(machine);
+      } else if (step.equals("transfer.file-copied") && slow.contains(machine)) {
+        machine.process().sleep(world.between(Duration.ofSeconds(1), Duration.ofSeconds(5)));
+      } else if (STEPS.contains(step)) {
+        world.count(step);
+        mixed += step.equals("seed.parts-mixed") ? 1 : 0;
+        if (strikesLeft > 0 && world.chance(0.3)) {
+          strikesLeft--;
+          world.count("strike");
+          strike(machine, world.pick(lenders));
+        }
+      }
+    }
+
+    private void strike(Machine receiver, Machine lender) {
+      switch (trouble) {
+        case SILENT_LENDER ->
+            cluster.network.delay(
+                (from, to) -> from.equals(lender.id) && to.equals(receiver.id),
+                Duration.ofSeconds(15));
+        case RESTARTED_LENDER -> lender.process().crash();
+        case DAMAGED_LENDER -> damageLoans(lender);
+        case CRASHED_RECEIVER -> receiver.process().crash();
+        case NONE, SWAP, MOVE, PAUSE -> {}
+      }
+    }
+
+    /** Replaces the links, so that the lender's own store stays sound. */
+    private static void damageLoans(Machine lender) {
+      Folders.list(lender.folder()).stream()
+          .map(replica -> replica.resolve("role/lent"))
+          .filter(Files::isDirectory)
+          .flatMap(lent -> Folders.list(lent).stream())
+          .filter(loan -> !loan.getFileName().toString().contains("."))
+          .flatMap(loan -> Folders.list(loan).stream())
+          .filter(file -> file.toString().endsWith(".sst"))
+          .forEach(Play::damage);
+    }
+
+    private static void damage(Path file) {
+      try {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[0]++;
+        Files.delete(file);
+        Files.write(file, bytes);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}
