@@ -165,15 +165,18 @@ final class FeedWriter {
 
   private boolean applyEvent(LogEntry entry) {
     Failpoints.reach("feed.at-event");
-    return logBetweenSwitches(
-        new MirrorCommand.ApplyEvent(entry.bytes()),
+    BooleanSupplier due =
         switch (entry.event()) {
           case LogEvent.Marker(long cutId) -> () -> !pausesAt(cutId) || awaitSecured();
           case LogEvent.Swapped swapped -> () -> watch.allows(swapped) && takeBuiltShadows(swapped);
           case LogEvent.LargeBegun _ -> this::mayHoldBranches;
           case LogEvent.LargeEnded _ -> this::beginTurn;
           default -> () -> true;
-        });
+        };
+    // The last branch may have been dropped since the entry was read, and the mirror with it.
+    return logBetweenSwitches(
+        new MirrorCommand.ApplyEvent(entry.bytes()),
+        () -> host.data().mirror().tables() != null && due.getAsBoolean());
   }
 
   /**
