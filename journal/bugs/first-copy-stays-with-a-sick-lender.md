@@ -17,4 +17,6 @@ Two faults would have grown with more trials, and are mended with it:
 
 **Cost.** Each trial costs a production follower a flush and 1.5 s of reading: 11 in a copy of an hour. A seed still has one lender at a time, and never tries production's leader.
 
-**Tests.** `TrialScheduleTest`, `StreamedFilesTest.onlyFoldersThatWereCopiedCountTowardsStreaming`, and the script of this name, with three replicas.
+**Since 0.6.0** there is no trial. A [second lender](../two-lenders.md) sends beside the first for as long as the copy lasts.
+
+**Tests.** `TwoLendersSimulationTest`, `StreamedFilesTest.onlyFoldersThatWereCopiedCountTowardsStreaming`, and the script of this name, with three replicas.

@@ -9,7 +9,6 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.Peer;
 import io.anabranch.net.Services;
 import io.anabranch.net.tls.Credentials;
-import io.anabranch.net.tls.Engines;
 import io.anabranch.net.tls.Identity;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;

@@ -20,7 +20,6 @@ import io.anabranch.net.Topology;
 import io.anabranch.net.Witness;
 import io.anabranch.net.WorkerRoute;
 import io.anabranch.net.tls.Credentials;
-import io.anabranch.net.tls.Engines;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;

@@ -1,5 +1,6 @@
-package io.anabranch.net.tls;
+package io.anabranch.net.tcp;
 
+import io.anabranch.net.tls.Credentials;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -21,7 +22,7 @@ public final class Engines implements AutoCloseable {
   private final SslContext listening;
   private boolean closed;
 
-  public Engines(Credentials credentials) {
+  Engines(Credentials credentials) {
     // A peer is known by its certificate's identity, and not by the name of its host.
     calling =
         build(
@@ -51,12 +52,12 @@ public final class Engines implements AutoCloseable {
     }
   }
 
-  public SSLEngine forCaller() {
+  SSLEngine forCaller() {
     return calling.newEngine(ByteBufAllocator.DEFAULT);
   }
 
   /** Returns one that requires the caller's certificate. */
-  public SSLEngine forListener() {
+  SSLEngine forListener() {
     return listening.newEngine(ByteBufAllocator.DEFAULT);
   }
 
