@@ -143,7 +143,9 @@ final class RocksDonor implements Store.Donor {
   public Store.Arrival bring(Share own, Store.Donor staged, Share ofStaged, Layers.Mix mix) {
     List<Arrivals.Brought> trees = within(own, mix.later());
     List<Arrivals.Brought> earlier = ((RocksDonor) staged).within(ofStaged, mix.earlier());
-    if (trees.size() != own.trees().size() || !shapes(trees).equals(shapes(earlier))) {
+    if (trees.isEmpty()
+        || trees.size() != own.trees().size()
+        || !shapes(trees).equals(shapes(earlier))) {
       return () -> false;
     }
     Path database = Folders.create(scratch.resolve("mix"));

@@ -548,7 +548,8 @@ final class RocksStore implements Store, Ledger.Listener {
             ledger.staging(),
             arrivals,
             RocksDonor.open(folders, storage.tuning(), use, scratch),
-            scratch, storage.tuning()));
+            scratch,
+            storage.tuning()));
   }
 
   @Override

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Borrowing {
   private static final Logger LOG = LoggerFactory.getLogger(Borrowing.class);
-  private static final Duration POLL = Duration.ofMillis(20);
+  private static final Duration POLL = Duration.ofMillis(100);
   private static final int MOST_AT_WORK = 2;
 
   /** If so many checkpoints do not fit, only a new seed will. */
@@ -95,7 +95,9 @@ final class Borrowing {
     lanes.stream().filter(lane -> !atWork.contains(lane)).forEach(Lane::rest);
     atWork.forEach(this::assign);
     seekSecondLender();
-    CompletableFuture<Void> timer = scheduler.after(POLL);
+    CompletableFuture<Void> timer =
+        scheduler.after(
+            fetches(lanes.stream()).findAny().isPresent() ? POLL : SeedCopy.LANDING_POLL);
     scheduler.await(
         CompletableFuture.anyOf(
             Stream.concat(

@@ -10,9 +10,7 @@ import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.store.Store;
-import io.anabranch.store.StoreException;
 import io.anabranch.store.TreeId;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -276,8 +274,11 @@ final class LaterTables {
       if (!arrival.complete()) {
         throw new MismatchException("they do not fit together");
       }
-    } catch (StoreException | UncheckedIOException | MismatchException e) {
-      LOG.info("A table must come from one lender, and not from two: {}", e.getMessage());
+    } catch (CancellationException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // Whatever is wrong with either lender shows again when one has sent the whole table.
+      LOG.info("A table must come from one lender, and not from two: {}", e.toString());
       meeting.late().keepUnmixed();
       return;
     }

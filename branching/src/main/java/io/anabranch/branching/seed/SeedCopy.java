@@ -44,7 +44,7 @@ final class SeedCopy {
   private static final Duration POLL = Duration.ofMillis(100);
   static final Duration RETRY = Duration.ofMillis(500);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration LANDING_POLL = Duration.ofMillis(10);
+  static final Duration LANDING_POLL = Duration.ofMillis(10);
 
   /** What the copies of one replica share. */
   record Means(

@@ -67,12 +67,15 @@ public final class FileTransfer {
   /** A piece of any size costs the opening of its file. */
   private static final int LEAST_BYTES_CHARGED = 4 << 10;
 
+  private static final int READS_AT_ONCE = 2;
   private static final int MOST_FOLDERS_REMEMBERED = 8;
 
   private final Transport transport;
   private final Scheduler scheduler;
   private final int group;
   private final AtomicLong bytesUntilStreams;
+  private final AtomicLong readCount = new AtomicLong();
+  private final Map<Integer, CompletableFuture<Void>> lastReads = new ConcurrentHashMap<>();
   private final Cache<Path, Caching> cachings =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_FOLDERS_REMEMBERED).build();
 
@@ -133,10 +136,17 @@ public final class FileTransfer {
         });
   }
 
+  /**
+   * The others wait without a thread, or they would fill the pool while they queue for the disk.
+   */
   private CompletableFuture<Bytes> answer(
       Chunks.Read read, Function<String, Optional<Path>> folders) {
-    return scheduler.offload(
-        () -> folders.apply(read.id()).map(folder -> read(folder, read)).orElse(Chunks.GONE));
+    return inTurn(
+        lastReads,
+        Math.floorMod(readCount.getAndIncrement(), READS_AT_ONCE),
+        () ->
+            scheduler.offload(() ->
+                folders.apply(read.id()).map(folder -> read(folder, read)).orElse(Chunks.GONE)));
   }
 
   /**
@@ -207,12 +217,17 @@ public final class FileTransfer {
   }
 
   private <T> CompletableFuture<T> inTurn(Path folder, Supplier<CompletableFuture<T>> work) {
+    return inTurn(lastTurns, folder, work);
+  }
+
+  private static <K, T> CompletableFuture<T> inTurn(
+      Map<K, CompletableFuture<Void>> queues, K key, Supplier<CompletableFuture<T>> work) {
     var turn = new CompletableFuture<Void>();
     return Objects.requireNonNullElse(
-            lastTurns.put(folder, turn), CompletableFuture.<Void>completedFuture(null))
+            queues.put(key, turn), CompletableFuture.<Void>completedFuture(null))
         .thenCompose(_ -> work.get())
         .whenComplete((_, _) -> {
-          lastTurns.remove(folder, turn);
+          queues.remove(key, turn);
           turn.complete(null);
         });
   }
