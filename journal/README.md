@@ -95,6 +95,8 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | --- | --- |
 | [first-branch](first-branch.md) | Where the first branch's seconds went |
 | [bounded-lag](bounded-lag.md) | A follower whose builds queue up hurries, or takes a snapshot |
+| [first-copy](first-copy.md) | A seed stays in the node, on BoringSSL, and awaited work has a branch machine first |
+| [two-lenders](two-lenders.md) | Two replicas' files are stacked into one table, so a slow lender only sends less |
 | [one-copy](one-copy.md) | A first branch answers from one replica's copy |
 | [each-branch-pays](each-branch-pays.md) | Changes are priced before they are logged, and a branch that cannot pay is held |
 | [tables-by-demand](tables-by-demand.md) | A first branch answers before its large tables have come |

@@ -420,7 +420,7 @@ final class SeedCopy {
     } catch (StoreException | LaterTables.MismatchException e) {
       scheduler.await(files.delete(piece));
       if (StoreException.isDamage(e) || e instanceof LaterTables.MismatchException) {
-        spoil(loan, piece, source, e);
+        spoil(loan, source, e);
       }
       throw e;
     }
@@ -542,7 +542,7 @@ final class SeedCopy {
   }
 
   /** Damaged files are not copied twice. A leader takes another checkpoint instead. */
-  private void spoil(Loan loan, Piece piece, NodeId source, RuntimeException cause) {
+  private void spoil(Loan loan, NodeId source, RuntimeException cause) {
     if (!later.isInUse(loan)) {
       return;
     }
