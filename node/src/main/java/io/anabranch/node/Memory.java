@@ -4,8 +4,10 @@ import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
+import io.anabranch.base.Niceness;
 import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.net.Topology;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,10 +25,10 @@ public final class Memory {
    */
   private static final List<String> QUIET_COMPILER =
       List.of(
-          // At equal priority it takes half of a small node for as long as the code is cold.
+          // The optimizer's threads must all be there when their priority is lowered.
+          "-XX:-UseDynamicNumberOfCompilerThreads",
+          // A warm-up's threads give way as the optimizer's do.
           "-XX:ThreadPriorityPolicy=1",
-          "-XX:CompilerThreadPriority=10",
-          // A warm-up's threads give way as the compiler's do.
           "-XX:JavaPriority1_To_OSPriority=10",
           // That policy would otherwise put the collector ahead of writes, in a process of root's.
           "-XX:JavaPriority9_To_OSPriority=0",
@@ -102,6 +104,15 @@ public final class Memory {
       case GATEWAY -> Math.min(memory * 70, (memory - FIXED_BYTES) * 90) / 100;
       case CATALOG -> memory * 70 / 100;
     };
+  }
+
+  /**
+   * At equal priority a shard's optimizing compiler takes half of a small node for as long as the
+   * code is cold. No option lowers it alone, and the quick compiler must not give way: on a busy
+   * machine, writes would then be interpreted for seconds (journal/compiling-without-guesses.md).
+   */
+  static void lowerOptimizer() throws IOException {
+    Niceness.lowerThreadsNamed("C2 Compiler");
   }
 
   public static List<String> javaOptions(NodeConfig node) {

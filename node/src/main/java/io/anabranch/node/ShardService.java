@@ -47,7 +47,7 @@ record ShardService(
   private static final Duration PREFERENCE_LIFE = Duration.ofSeconds(1);
 
   static Service start(NodeRuntime node) throws IOException {
-
+    Memory.lowerOptimizer();
     Scheduler scheduler = node.scheduler();
     Storage storage =
         startStorage(node.config(), node.folder(), scheduler, SharedMachine.hasProduction(node));

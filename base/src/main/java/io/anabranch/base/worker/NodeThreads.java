@@ -2,10 +2,8 @@ package io.anabranch.base.worker;
 
 import com.google.common.collect.Comparators;
 import io.anabranch.base.Futures;
+import io.anabranch.base.Niceness;
 import io.anabranch.base.budget.Budget;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -21,15 +19,6 @@ import java.util.function.Function;
  * inherits its creator's priority and cannot shed it, so these wake only their caller.
  */
 final class NodeThreads implements AutoCloseable {
-  private static final int PRIO_PROCESS = 0;
-  private static final int THIS_THREAD = 0;
-
-  /**
-   * About a tenth of a contended processor. With less, a thread that loses its processor holds up
-   * the garbage collector, and with it every write, for longer.
-   */
-  private static final int NICENESS = 10;
-
   private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
   private final Quota quota = new Quota(Path.of("/"), System::nanoTime);
   private final Budget budget;
@@ -43,7 +32,7 @@ final class NodeThreads implements AutoCloseable {
     threads =
         Executors.newCachedThreadPool(task ->
             named.newThread(() -> {
-              lowerPriority();
+              Niceness.lowerThisThread();
               task.run();
             }));
   }
@@ -66,27 +55,6 @@ final class NodeThreads implements AutoCloseable {
             });
     return order.guard(
         () -> work.apply(new TaskContext(order.folder(), memoryBytes, progress, breaks::take)));
-  }
-
-  /**
-   * Java's own priorities do nothing on Linux, and elsewhere this call would slow the whole
-   * process.
-   */
-  private static void lowerPriority() {
-    if (!System.getProperty("os.name").equals("Linux")) {
-      return;
-    }
-    Linker linker = Linker.nativeLinker();
-    var integer = ValueLayout.JAVA_INT;
-    try {
-      linker
-          .downcallHandle(
-              linker.defaultLookup().findOrThrow("setpriority"),
-              FunctionDescriptor.of(integer, integer, integer, integer))
-          .invoke(PRIO_PROCESS, THIS_THREAD, NICENESS);
-    } catch (Throwable e) {
-      throw new IllegalStateException("could not lower a thread's priority", e);
-    }
   }
 
   @Override
