@@ -48,6 +48,19 @@ public final class Memory {
   private static final List<String> NO_GUESSES =
       List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:-UseTypeSpeculation");
 
+  private static final String NEW_LAMBDA = "java.lang.invoke.DirectMethodHandle::allocateInstance";
+
+  /**
+   * Those limits would also make a call into the JVM of each new lambda, at three times the cost.
+   * They bind only methods that have a profile, so these keep that one from ever getting one.
+   */
+  private static final List<String> QUICK_LAMBDAS =
+      List.of(
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=exclude," + NEW_LAMBDA,
+          "-XX:CompileCommand=inline," + NEW_LAMBDA,
+          "-XX:CompileCommand=CompileThresholdScaling," + NEW_LAMBDA + ",1000000000.0");
+
   /**
    * What a shard node or a gateway takes whatever its size: the JVM's classes, compiled code,
    * stacks and libraries. It was measured at 145 MB (journal/memory-of-a-node.md).
@@ -152,6 +165,7 @@ public final class Memory {
       options.addAll(QUIET_COMPILER);
       if (node.cluster() == Cluster.PRODUCTION) {
         options.addAll(NO_GUESSES);
+        options.addAll(QUICK_LAMBDAS);
       }
     }
     return options;

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -45,6 +46,21 @@ class CompiledCodeTest {
       } else {
         backlog.clear();
       }
+    }
+  }
+
+  /** Makes lambdas until that is optimized. */
+  static final class Lambdas {
+    private Lambdas() {}
+
+    public static void main(String[] arguments) {
+      for (int round = 0; round < 50_000; round++) {
+        var _ = constant(round);
+      }
+    }
+
+    static IntSupplier constant(int value) {
+      return () -> value;
     }
   }
 
@@ -84,10 +100,23 @@ class CompiledCodeTest {
   }
 
   @Test
+  void itStillMakesLambdasWithoutACallIntoTheJvm() throws IOException, InterruptedException {
+    List<String> log =
+        run(Lambdas.class, "-Xbatch", "-XX:+UnlockDiagnosticVMOptions", "-XX:+PrintIntrinsics");
+    assertThat(log)
+        .filteredOn(line -> line.contains("Unsafe::allocateInstance"))
+        .isNotEmpty()
+        .noneMatch(line -> line.contains("failed"));
+  }
+
+  @Test
   @EnabledOnOs(OS.LINUX)
   void onlyTheOptimizerGivesWay() throws IOException, InterruptedException {
     List<String> threads = run(Priorities.class, "-XX:CICompilerCount=6");
-    assertThat(threads).filteredOn(line -> line.startsWith("C1 ")).hasSize(2).allMatch(line -> line.contains("equal=true"));
+    assertThat(threads)
+        .filteredOn(line -> line.startsWith("C1 "))
+        .hasSize(2)
+        .allMatch(line -> line.contains("equal=true"));
     assertThat(threads)
         .filteredOn(line -> line.startsWith("C2 "))
         .hasSize(4)
