@@ -10,6 +10,7 @@ import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.RaftLog;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +31,9 @@ final class Applier<R> {
   static final int SMALL_BACKLOG = 10_000;
 
   private static final int MOST_BRIEF_COMMANDS = 8;
+
+  /** Shorter waits count as {@link Delays}, which a group with few requests does not sample. */
+  private static final long HANGING_READ_NANOS = Duration.ofSeconds(1).toNanos();
 
   private record Proposal<R>(
       long index, Bytes command, boolean brief, CompletableFuture<R> result) {}
@@ -91,7 +95,8 @@ final class Applier<R> {
   }
 
   void tick() {
-    blockedTicks = loop.blocked() || workingAhead ? blockedTicks + 1 : 0;
+    boolean hangs = machine.readDelayNanos() > HANGING_READ_NANOS;
+    blockedTicks = loop.blocked() || workingAhead || hangs ? blockedTicks + 1 : 0;
   }
 
   long readDelayNanos() {

@@ -67,6 +67,20 @@ class SlowLeaderSimulationTest {
   }
 
   @Test
+  void aQuietLeaderIsReplacedIfAReadHangs() {
+    Group.run(
+        3,
+        group -> {
+          Member hung = group.calmLeader();
+          group.members.forEach(member -> member.writing = false);
+          group.director.sleep(PROMISE);
+          hung.readDelay = Duration.ofSeconds(2);
+          group.director.sleep(Duration.ofSeconds(1));
+          group.world.check(group.others(hung).stream().anyMatch(Member::leads), "it is replaced");
+        });
+  }
+
+  @Test
   void aLeaderThatStallsEverySecondIsReplaced() {
     Group.run(
         3,

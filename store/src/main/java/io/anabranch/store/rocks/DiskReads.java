@@ -71,7 +71,9 @@ public final class DiskReads implements Residence {
   @Override
   public <T> T watch(Miss.Read what, Supplier<T> read, @Nullable Runnable waited) {
     var start = new Start(nanos.getAsLong());
-    boolean listed = cold && underWay.add(start);
+    // A seek may also take long because it passes many deleted keys.
+    boolean isLookup = what instanceof Miss.Lookup;
+    boolean listed = cold && isLookup && underWay.add(start);
     try {
       return read.get();
     } finally {
@@ -80,11 +82,11 @@ public final class DiskReads implements Residence {
       }
       long now = nanos.getAsLong();
       long took = now - start.nanos;
-      ended(now, took, waited);
+      ended(now, took, isLookup, waited);
     }
   }
 
-  private void ended(long now, long took, @Nullable Runnable waited) {
+  private void ended(long now, long took, boolean isLookup, @Nullable Runnable waited) {
     long debt = paidOffAt.get() - now;
     if (took <= SLOW_NANOS) {
       if (debt > 0) {
@@ -94,7 +96,7 @@ public final class DiskReads implements Residence {
     }
     // Asking the kernel costs a tenth of such a read.
     boolean matters = waited != null || debt < MOST_DEBT_NANOS * 9 / 10;
-    if (matters && (usedDisk.getAsBoolean() || took > SURELY_DISK_NANOS)) {
+    if (matters && (usedDisk.getAsBoolean() || (isLookup && took > SURELY_DISK_NANOS))) {
       owe(now, took);
       if (waited != null) {
         waited.run();

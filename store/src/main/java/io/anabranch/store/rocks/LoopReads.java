@@ -89,7 +89,7 @@ public final class LoopReads {
     return residence.isCold();
   }
 
-  /** Returns for how long the oldest read that is under way has waited. Any thread. */
+  /** Returns for how long the oldest lookup that is under way has waited. Any thread. */
   public long delayNanos() {
     return residence.delayNanos();
   }

@@ -26,7 +26,7 @@ public interface Residence {
     return true;
   }
 
-  /** Returns for how long the oldest read that is under way has waited. Any thread. */
+  /** Returns for how long the oldest lookup that is under way has waited. Any thread. */
   default long delayNanos() {
     return 0;
   }

@@ -3,6 +3,7 @@ package io.anabranch.store.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 /** The test plays the clock, and the kernel's count of a thread's reads from the disk. */
@@ -45,6 +46,27 @@ class DiskReadsTest {
       read(100, MILLI / 40, 0);
     }
     assertThat(reads.isCold()).isFalse();
+  }
+
+  @Test
+  void aSeekPastManyDeletedKeysIsNoSlowDisk() {
+    var seek =
+        new Miss.Seek(Space.SHARED_FAMILY, Bytes.EMPTY, Bytes.EMPTY, SpaceScan.Order.FORWARD);
+    LongSupplier slowSeek =
+        () ->
+            reads.watch(
+                seek,
+                () -> {
+                  nanos += 500 * MILLI;
+                  return reads.delayNanos();
+                },
+                null);
+    usedDisk = false;
+    assertThat(slowSeek.getAsLong()).isZero();
+    assertThat(reads.isCold()).isFalse();
+    usedDisk = true;
+    read(3, MILLI, 0);
+    assertThat(slowSeek.getAsLong()).isZero();
   }
 
   @Test
