@@ -27,8 +27,8 @@ Refusing a 0.5.0 node that still writes 5 at its greeting was considered. One wi
 | All new before the finish, killed, and then all old | files and keys in the store |
 | The whole roll, and the finish | the steps of the manual |
 
-Each pays across shards throughout, runs a backup and merges a migration. It checks every row of production and of the branches against the client's record, and that no node logged an error.
-A gate is tested only if this work reaches it. The made-up build also showed that this build refuses a later folder, which a unit test now holds.
+Each pays across shards throughout, runs a backup, merges a migration and writes a tool's history on a branch. It checks every row of production and of the branches against the client's record, and that no node logged an error.
+With every gate forced open, the first mix failed at once on an error that its gateway could not read. But a gate is tested only if this work reaches it. The made-up build also showed that this build refuses a later folder, which a unit test now holds.
 
 The sampler of stored types had stopped working with 0.4.0, unnoticed: it counted types that it had already shown towards a sample's size, and so never got as far as a view. It now takes the shortest way to what is unshown.
 
