@@ -3,7 +3,7 @@
 A client writes as soon as the node is back. The look may come first, so there are three tries.
 Right: every write fails with 25006. In the control the node only restarts.
 
-Status: open, unchecked
+Status: fixed
 """
 import shutil
 import signal

@@ -32,6 +32,7 @@ import io.anabranch.branching.verify.Verifier;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.CallException;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.BranchRequests;
@@ -55,6 +56,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,7 @@ public final class BranchRole implements ShardRole {
       Quota quota,
       BuildWatch builds,
       FeedDeletes deletes,
+      LockCheck locks,
       Rewinder rewinder,
       FillNotes fills) {}
 
@@ -76,6 +79,8 @@ public final class BranchRole implements ShardRole {
   private static final Duration UPGRADE_RETRY = Duration.ofMillis(100);
 
   private final MirrorHost host;
+  private final Transport transport;
+  private final List<NodeId> catalog;
   private final ProductionLink production;
   private final FeedBudget budget;
   private final SeedCopier copier;
@@ -92,6 +97,8 @@ public final class BranchRole implements ShardRole {
 
   public BranchRole(ShardHost shard, Transport transport, Topology topology, FeedBudget budget) {
     this.budget = budget;
+    this.transport = transport;
+    catalog = topology.catalog();
     host = new MirrorHost(shard, this::data, new Waiters(shard.loop()));
     production = new ProductionLink(transport, shard.scheduler(), topology, shard.shard());
     copier = new SeedCopier(shard, transport, this::data, production, this::applied);
@@ -284,6 +291,16 @@ public final class BranchRole implements ShardRole {
   }
 
   @Override
+  public boolean doubtsLock(DatabaseId id) {
+    return leadership().locks().doubts(id);
+  }
+
+  @Override
+  public CompletableFuture<Void> learnLock(DatabaseId id) {
+    return leadership().locks().learn(id);
+  }
+
+  @Override
   public void requireWritable(DatabaseId id) {
     BranchEntry entry = data().entry(id);
     if (entry != null && entry.isLocked()) {
@@ -464,10 +481,12 @@ public final class BranchRole implements ShardRole {
             new Quota(),
             new BuildWatch(host),
             new FeedDeletes(lastFedPosition()),
+            new LockCheck(host, transport, catalog),
             new Rewinder(host, production),
             new FillNotes(host));
     leadership.fills().rowsWritten();
     feeder.start();
+    leadership.locks().start();
     leadership.builds().stateChanged();
     clashes.stateChanged();
   }
@@ -497,6 +516,7 @@ public final class BranchRole implements ShardRole {
     if (leadership != null) {
       leadership.feeder().stop();
       leadership.builds().stop();
+      leadership.locks().stop();
       leadership.rewinder().stop();
       leadership.fills().stop();
       leadership.deletes().close();

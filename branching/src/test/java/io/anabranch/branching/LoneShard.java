@@ -42,6 +42,7 @@ final class LoneShard implements ShardHost, AutoCloseable {
   private final Store store;
   final ShardRole role;
   volatile boolean inGroup = true;
+  volatile long startTerm;
   private volatile boolean withholding;
   private volatile boolean upgraded;
 
@@ -243,6 +244,11 @@ final class LoneShard implements ShardHost, AutoCloseable {
   @Override
   public boolean inGroup() {
     return inGroup;
+  }
+
+  @Override
+  public long startTerm() {
+    return startTerm;
   }
 
   @Override

@@ -60,12 +60,13 @@ final class ShardPair implements AutoCloseable {
   static final DatabaseId PRODUCTION = DatabaseId.PRODUCTION;
   private static final NodeId PRODUCTION_NODE = new NodeId("p");
   private static final NodeId BRANCH_NODE = new NodeId("b");
+  private static final NodeId CATALOG_NODE = new NodeId("c");
   private static final int WAIT_MILLIS = 10_000;
 
   private final Scheduler scheduler = new SystemScheduler();
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
   private final Storage storage = Storage.start(256L << 20, scheduler);
-  private final Transport catalog = network.join(new NodeId("c"), NodeKind.CATALOG);
+  final Transport catalog = network.join(CATALOG_NODE, NodeKind.CATALOG);
   private final boolean keepsRows;
   private final AtomicLong numbers = new AtomicLong();
   private final List<SchemaChange> history = new ArrayList<>();
@@ -92,7 +93,10 @@ final class ShardPair implements AutoCloseable {
   private ShardPair(Path folder, boolean keepsRows, boolean upgraded) {
     this.keepsRows = keepsRows;
     Topology topology =
-        new Topology(List.of(List.of(PRODUCTION_NODE)), List.of(List.of(BRANCH_NODE)), List.of());
+        new Topology(
+            List.of(List.of(PRODUCTION_NODE)),
+            List.of(List.of(BRANCH_NODE)),
+            List.of(CATALOG_NODE));
     startProduction(folder.resolve("p"));
     branches =
         new LoneShard(

@@ -1,5 +1,6 @@
 package io.anabranch.catalog;
 
+import com.google.common.collect.Maps;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Loop;
@@ -25,6 +26,7 @@ import io.anabranch.catalog.service.ApiService;
 import io.anabranch.catalog.service.DdlService;
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Nodes;
+import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogReplica;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.net.CallException;
@@ -38,6 +40,7 @@ import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.net.layout.Machine;
+import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.control.DdlRequests;
@@ -113,6 +116,12 @@ public final class Catalog implements AutoCloseable {
       boolean production = request.database().equals(DatabaseId.PRODUCTION);
       refuseFor(production ? staleness.lookAgain() : staleness.awaitProblem());
       return ddl.run(gateway, request);
+    }
+
+    BranchRequests.Locks locks() {
+      term.confirm();
+      return new BranchRequests.Locks(
+          Set.copyOf(Maps.filterValues(term.state().branches(), Branch::isLocked).keySet()));
     }
 
     boolean pauseBriefly(Peer gateway, DdlRequests.PauseBriefly request) {
@@ -205,6 +214,10 @@ public final class Catalog implements AutoCloseable {
         DdlRequests.RiderPrepared.class,
         GATEWAYS,
         (office, gateway, request) -> office.ddl().riderPrepared(gateway, request));
+    catalog.serve(
+        BranchRequests.ReadLocks.class,
+        Set.of(NodeKind.BRANCH_SHARD),
+        (office, _, _) -> office.locks());
     catalog.serve(
         LayoutRequests.OfferReplica.class,
         Set.of(NodeKind.PRODUCTION_SHARD),

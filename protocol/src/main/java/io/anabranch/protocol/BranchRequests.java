@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,12 @@ public final class BranchRequests {
           "Its owner or an administrator can run: anabranch branch unlock " + name);
     }
   }
+
+  /** A branch shard asks the catalog this, from version 7. */
+  public record ReadLocks() implements Request<Locks> {}
+
+  /** The branches that the catalog lists as locked. */
+  public record Locks(Set<DatabaseId> branches) {}
 
   /** Gives these names to those of the branches that the shard has. */
   public record Rename(Map<DatabaseId, String> names) implements Request<Done> {

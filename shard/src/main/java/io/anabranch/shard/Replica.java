@@ -581,6 +581,11 @@ final class Replica implements ShardHost, LocalShard {
   }
 
   @Override
+  public long startTerm() {
+    return raft().history().startTerm();
+  }
+
+  @Override
   public Wholeness wholeness() {
     Leader present = leader;
     return present == null ? Wholeness.UNKNOWN : present.term().agreement().wholeness();

@@ -129,6 +129,10 @@ public sealed interface MirrorCommand {
   @WireTag(0x10c4ed)
   record Lock(DatabaseId branch, long step, boolean locked) implements MirrorCommand {}
 
+  /** Says that the shard has had all its locks since it started in this term. From version 7. */
+  @WireTag(0x10c4c7)
+  record LocksChecked(long startTerm) implements MirrorCommand {}
+
   /** Holds a branch at its P, and stops feeding the trees that only it needs. */
   @WireTag(0x5bed03)
   record Shed(DatabaseId branch, Overdraft overdraft) implements MirrorCommand {}

@@ -60,6 +60,7 @@ public final class MirrorData {
   private static final MetaKey<BranchEntry> BRANCH = MetaKey.named("branch", BranchEntry.class);
   private static final MetaKey<Done> DIVERGED = MetaKey.named("diverged", Done.class);
   private static final MetaKey<Done> TORN = MetaKey.named("torn", Done.class);
+  private static final MetaKey<Long> LOCKS_CHECKED = MetaKey.named("locks-checked", Long.class);
   private static final MetaKey<Done> DROPPED = MetaKey.named("dropped", Done.class);
   private static final MetaKey<SchemaChange> HISTORY = MetaKey.named("history", SchemaChange.class);
 
@@ -75,6 +76,7 @@ public final class MirrorData {
   private LostRows lost;
   private boolean diverged;
   private boolean torn;
+  private long locksChecked;
   private Rules rules;
 
   public MirrorData(Store store) {
@@ -90,6 +92,7 @@ public final class MirrorData {
     lost = LOST.read(store).orElse(LostRows.NONE);
     diverged = DIVERGED.read(store).isPresent();
     torn = TORN.read(store).isPresent();
+    locksChecked = LOCKS_CHECKED.read(store).orElse(0L);
     rules = RULES.read(store).orElse(Rules.FIRST);
   }
 
@@ -297,6 +300,16 @@ public final class MirrorData {
       DIVERGED.delete(batch);
     }
     diverged = now;
+  }
+
+  /** Returns the last term of a start after which the shard was found to have all its locks. */
+  public long locksChecked() {
+    return locksChecked;
+  }
+
+  void setLocksChecked(Batch batch, long term) {
+    locksChecked = term;
+    LOCKS_CHECKED.write(batch, term);
   }
 
   void setTorn(Batch batch, boolean now) {

@@ -140,6 +140,7 @@ public final class MirrorMachine {
           data.put(batch, entry.withLock(step, locked));
         }
       }
+      case MirrorCommand.LocksChecked(long term) -> data.setLocksChecked(batch, term);
       case MirrorCommand.MoveKeys(DatabaseId id) -> moveKeys(batch, id);
       case MirrorCommand.Reset(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::reset);

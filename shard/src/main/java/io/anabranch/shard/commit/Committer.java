@@ -260,6 +260,9 @@ public final class Committer {
             ? changes.stream().allMatch(change -> change.after() == null)
             : staged.size().onlyDeletes();
     if (staged != null || !changes.isEmpty()) {
+      if (term.shard().role().doubtsLock(transaction.database())) {
+        return term.shard().role().learnLock(transaction.database());
+      }
       term.shard().role().requireWritable(transaction.database());
     }
     CompletableFuture<Void> room = bytes == 0 ? null : DiskRoom.obstacle(term, bytes, onlyDeletes);

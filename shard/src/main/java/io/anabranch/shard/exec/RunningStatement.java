@@ -155,6 +155,10 @@ final class RunningStatement extends RunningStep {
     TableId table = compiled.rules().table().id();
     Operation operation = compiled.plan().operation();
     if (!(operation instanceof Operation.Select)) {
+      if (term.shard().role().doubtsLock(statement.database())) {
+        after(term.shard().role().learnLock(statement.database()), _ -> prepare());
+        return;
+      }
       term.shard().role().requireWritable(statement.database());
     }
     if (origin.firstVersion() < statement.schemaVersion()

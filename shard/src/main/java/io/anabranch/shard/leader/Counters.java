@@ -2,6 +2,7 @@ package io.anabranch.shard.leader;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -56,6 +57,11 @@ final class Counters {
   }
 
   CompletableFuture<Leased> lease(Peer caller, Lease request) {
+    if (term.shard().role().doubtsLock(request.database())) {
+      return CompletableFuture.failedFuture(
+          new CallException.NotDelivered(
+              "the catalog has yet to say whether the branch is locked"));
+    }
     if (request.floor() == 0 && request.count() == 0) {
       // It takes nothing, and only asks whether the database may be written.
       return read(caller, new ShardRequests.ReadCounter(request.database(), request.counterId()))

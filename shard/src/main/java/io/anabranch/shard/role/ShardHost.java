@@ -85,6 +85,9 @@ public interface ShardHost {
   /** Returns what this replica, if it leads, has found by comparing itself with other shards. */
   Wholeness wholeness();
 
+  /** Returns, on a leader, the term in which the shard last started from its disks alone. */
+  long startTerm();
+
   /** Returns the replicas that vote now, in the same order on each. Any thread. */
   List<NodeId> voters();
 }

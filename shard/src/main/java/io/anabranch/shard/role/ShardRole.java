@@ -78,6 +78,16 @@ public interface ShardRole extends AutoCloseable {
   /** Throws the error that refuses every write to a database, if there is one. */
   default void requireWritable(DatabaseId id) {}
 
+  /** Returns whether the database may have a lock that {@link #requireWritable} has lost. */
+  default boolean doubtsLock(DatabaseId id) {
+    return false;
+  }
+
+  /** Completes on the loop once that doubt has ended, or fails after a while. */
+  default CompletableFuture<Void> learnLock(DatabaseId id) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Throws the error that refuses a commit of this many more bytes, if there is one. */
   void admit(DatabaseId id, long bytes);
 
