@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,21 +40,24 @@ class BackupDrillTest {
   private final List<Price> prices = new ArrayList<>();
   private final List<Instant> times = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom();
+  private Bank bank;
+  private String token;
 
-  @Test
-  void everyTimeRestoresWhatTheClientsWereTold() throws Exception {
-    Bank bank;
-    String token;
+  @BeforeEach
+  void backUpAnEventfulLife() throws Exception {
     try (var cluster = TestCluster.start(SHARDS, 3)) {
-      bank = new Bank(cluster);
-      try (bank) {
+      try (var clients = new Bank(cluster)) {
+        bank = clients;
         token = live(cluster);
       }
       Waits.saved(cluster);
       assertThat(cluster.ok("backup", "verify").get("files").asInt()).isPositive();
       assertThat(cluster.ok("audit").toString()).doesNotContain("backup.gap");
     }
+  }
 
+  @Test
+  void everyTimeRestoresWhatTheClientsWereTold() throws Exception {
     for (Instant time : times) {
       try (var restored = TestCluster.start(SHARDS, 1)) {
         Instant at =
@@ -63,6 +67,10 @@ class BackupDrillTest {
         checkPrices(restored, at);
       }
     }
+  }
+
+  @Test
+  void theLatestTimeRestoresThroughCrashesAndTheClusterGoesOn() throws Exception {
     try (var restored = TestCluster.start(SHARDS, 3)) {
       assertThat(bank.check(restored, restoreThroughCrashes(restored))).isZero();
       goesOn(restored, token);
