@@ -3,12 +3,11 @@
 #
 #   pull-request.sh test NUMBER COMMAND...   migrates a fresh branch by COMMAND, then requests its merge
 #   pull-request.sh run NUMBER COMMAND...    runs tests on that branch
-#   pull-request.sh merge NUMBER [FILE...]   applies the approved merge, records its migrations in
-#                                            production, runs each FILE's statement there as a
-#                                            backfill, and drops the branch
+#   pull-request.sh merge NUMBER [FILE...]   applies the approved merge, runs each FILE's statement
+#                                            on production as a backfill, and drops the branch
 #   pull-request.sh close NUMBER             drops the branch
 #
-#   RECORD_TOKEN      the token for the history and backfills, if the usual one may not write production
+#   RECORD_TOKEN      the token for backfills, if the usual one may not write production
 #   MIGRATION_TABLE   the migration tool's history table, if its name is unusual
 set -eu
 
@@ -33,22 +32,11 @@ as_writer() {
   ANABRANCH_TOKEN=${RECORD_TOKEN:-${ANABRANCH_TOKEN:-}} anabranch "$@"
 }
 
-# The branch holds the only record of what was run, so a failure here must keep it.
-record_migrations() {
-  merge=$(anabranch merge status "$branch" --json)
-  case $merge in
-    *'"migration_tables":[]'*) [ -n "${MIGRATION_TABLE:-}" ] || return 0 ;;
-  esac
-  as_writer record-migrations "$branch" ${MIGRATION_TABLE:+--table "$MIGRATION_TABLE"}
-}
-
 case $action in
   test)
     [ $# -ge 1 ] || usage
     drop_if_present
     anabranch branch create "$branch" --expires 14d
-    # The history of the last merge must have arrived, or its migrations would run again.
-    anabranch branch wait "$branch"
     url=$(anabranch url "$branch" --migration ${MIGRATION_TABLE:+--history-table "$MIGRATION_TABLE"})
     DATABASE_URL=$url "$@"
     anabranch merge request "$branch" ${MIGRATION_TABLE:+--history-table "$MIGRATION_TABLE"}
@@ -60,7 +48,6 @@ case $action in
     ;;
   merge)
     anabranch merge apply "$branch"
-    record_migrations
     for file; do
       sql=$(cat "$file")
       as_writer backfill -- "$sql"

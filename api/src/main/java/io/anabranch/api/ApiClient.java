@@ -234,10 +234,6 @@ public final class ApiClient {
     return call(Endpoint.RECORDINGS, branch);
   }
 
-  public void recorded(String branch, Recordings.Done done) {
-    call(Endpoint.RECORDED, branch, done);
-  }
-
   public MergeStatus mergeStatus(String branch) {
     return call(Endpoint.MERGE, branch);
   }

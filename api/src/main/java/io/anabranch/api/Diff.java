@@ -18,6 +18,16 @@ public record Diff(
     long revision,
     List<MergeStatus.OwnRows> ownRows,
     @Nullable List<ViewSides> views) {
+  /** Starts the object of a statement that lists a migration, or ceases to. */
+  public static final String HISTORY = "history in ";
+
+  /** Starts the object of any other statement that writes rows. */
+  public static final String ROWS = "rows of ";
+
+  public static boolean isOfRows(String object) {
+    return object.startsWith(HISTORY) || object.startsWith(ROWS);
+  }
+
   /** One statement that the merge amounts to. */
   public record Change(String object, String sql) {}
 

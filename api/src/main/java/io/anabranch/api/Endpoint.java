@@ -104,9 +104,6 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
 
   public static final Endpoint<Empty, Recordings> RECORDINGS =
       get("/branches/{name}/recordings", Recordings.class);
-  public static final Endpoint<Recordings.Done, Empty> RECORDED =
-      new Endpoint<>(
-          Method.POST, "/branches/{name}/recordings", Recordings.Done.class, Empty.class);
 
   public static final Endpoint<BackfillPlan.Request, BackfillPlan> BACKFILL =
       new Endpoint<>(Method.POST, "/backfills", BackfillPlan.Request.class, BackfillPlan.class);

@@ -9,7 +9,7 @@ public record MergeHistory(List<Entry> merges) {
    * One merge. Times are in ISO 8601.
    *
    * @param migrationTables the tables in which its branch wrote a migration tool's history
-   * @param recorded whether {@code record-migrations} has given production that history
+   * @param recorded whether production has that history
    * @param conflicts whether it is open, and its branch now conflicts with production
    */
   public record Entry(

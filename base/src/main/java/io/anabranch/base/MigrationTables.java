@@ -95,14 +95,6 @@ public final class MigrationTables {
     return table.equalsIgnoreCase("migrations") && !GENERIC_LAYOUTS.contains(Set.copyOf(columns));
   }
 
-  /**
-   * Returns whether it is Alembic's, which keeps only the heads. golang-migrate keeps only a
-   * version too, but there the higher number of a branch side by side rightly replaces the lower.
-   */
-  public static boolean keepsOnlyHeads(String table) {
-    return table.equals("alembic_version");
-  }
-
   /** Returns whether these are Alembic's or golang-migrate's, which list no earlier version. */
   public static boolean keepsOnlyThePresent(List<String> columns) {
     return columns.contains("version_num") || columns.equals(List.of("version", "dirty"));

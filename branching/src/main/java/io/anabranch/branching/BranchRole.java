@@ -54,7 +54,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -71,8 +70,7 @@ public final class BranchRole implements ShardRole {
       BuildWatch builds,
       FeedDeletes deletes,
       LockCheck locks,
-      Rewinder rewinder,
-      FillNotes fills) {}
+      Rewinder rewinder) {}
 
   private record Decoded(Bytes bytes, MirrorCommand command) {}
 
@@ -106,7 +104,7 @@ public final class BranchRole implements ShardRole {
     clashes = new ClashWatch(shard.scheduler(), shard.loop(), shard::store, this::ledBranches);
     new BranchService(host, copier, clashes, this::leadership).register(handlers);
     new OwnWriteService(host).register(handlers);
-    new RankService(host).register(handlers);
+
     SeedWitness.register(handlers, shard, this::data);
   }
 
@@ -332,9 +330,7 @@ public final class BranchRole implements ShardRole {
   @Override
   public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
     machine().commit(batch, id, changes);
-    if (leadership != null) {
-      leadership.fills().rowsWritten();
-    }
+
     return position(id);
   }
 
@@ -368,11 +364,9 @@ public final class BranchRole implements ShardRole {
               if (Boolean.TRUE.equals(plan.keepsRows())) {
                 branch.keepRows();
               }
-              branch.beginSwitch(
-                  plan.change(),
-                  Objects.requireNonNull(plan.anchor(), "a branch's switch needs an anchor"),
-                  plan.defersBuild());
+              branch.beginSwitch(plan);
             });
+
     if (leadership != null) {
       // The switch may be anchored at a swap that the mirror has yet to read.
       leadership.feeder().hurry();
@@ -392,7 +386,7 @@ public final class BranchRole implements ShardRole {
             id,
             plan,
             branch -> {
-              branch.swap();
+              branch.swap(plan.pinning());
               if (plan.resetTables() != null) {
                 branch.reset(plan.resetTables());
               } else if (plan.resets()) {
@@ -482,9 +476,7 @@ public final class BranchRole implements ShardRole {
             new BuildWatch(host),
             new FeedDeletes(lastFedPosition()),
             new LockCheck(host, transport, catalog),
-            new Rewinder(host, production),
-            new FillNotes(host));
-    leadership.fills().rowsWritten();
+            new Rewinder(host, production));
     feeder.start();
     leadership.locks().start();
     leadership.builds().stateChanged();
@@ -518,7 +510,6 @@ public final class BranchRole implements ShardRole {
       leadership.builds().stop();
       leadership.locks().stop();
       leadership.rewinder().stop();
-      leadership.fills().stop();
       leadership.deletes().close();
       leadership = null;
       copier.setLeading(false);

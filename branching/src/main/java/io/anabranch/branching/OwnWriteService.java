@@ -5,17 +5,17 @@ import io.anabranch.branching.branch.HiddenKeys;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.support.Handlers;
-import io.anabranch.branching.written.OwnHistories;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.TablePurpose;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.HistoryRequests.Found;
+import io.anabranch.protocol.HistoryRequests.ReadHistory;
 import io.anabranch.protocol.OwnWriteRequests.NoteHistory;
 import io.anabranch.protocol.OwnWriteRequests.NoteUpdates;
-import io.anabranch.protocol.OwnWriteRequests.OwnKeys;
-import io.anabranch.protocol.OwnWriteRequests.ReadOwnKeys;
 import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.OwnWriteRequests.TableWrites;
@@ -40,14 +40,25 @@ final class OwnWriteService {
         Set.of(NodeKind.BRANCH_GATEWAY),
         note -> log(new MirrorCommand.NoteHistory(note.branch(), note.write())));
     handlers.serveAsLeader(Summarize.class, Set.of(NodeKind.CATALOG), this::summarize);
-    handlers.serveAsLeader(ReadOwnKeys.class, Set.of(NodeKind.CATALOG), this::readKeys);
+    handlers.serveAsLeader(ReadHistory.class, Set.of(NodeKind.CATALOG), this::readHistory);
   }
 
-  private CompletableFuture<OwnKeys> readKeys(ReadOwnKeys request) {
-    Branch branch = host.data().started(request.branch());
+  private CompletableFuture<Found> readHistory(ReadHistory request) {
+    Branch branch = host.data().started(request.database());
+    List<Table> tables =
+        branch.schema().tables().stream()
+            .filter(table -> request.tables().contains(table.name()))
+            .toList();
+    if (tables.stream()
+        .anyMatch(table -> host.shard().isCommitting(request.database(), table.id()))) {
+      throw new CallException.NotDelivered("a row of the branch's history is being committed");
+    }
     Snapshot snapshot = host.data().store().snapshot();
     return host.scheduler()
-        .offload(() -> OwnHistories.keys(branch, request.tables(), snapshot))
+        .offload(() ->
+            new Found(
+                branch.schema().version(),
+                tables.stream().map(table -> branch.history(table, snapshot)).toList()))
         .whenComplete((_, _) -> snapshot.close());
   }
 
@@ -66,11 +77,7 @@ final class OwnWriteService {
     DatabaseId id = request.branch();
     Branch branch = host.data().started(id);
     Predicate<TableId> committing = table -> host.shard().isCommitting(id, table);
-    Set<String> histories = request.histories();
-    List<TableWrites> writes =
-        histories == null
-            ? host.data().written().reportAsFills(id, branch, committing)
-            : host.data().written().report(id, branch, committing);
+    List<TableWrites> writes = host.data().written().report(id, branch, committing);
     Snapshot snapshot = host.data().store().snapshot();
     return host.scheduler()
         .offload(() ->
@@ -80,7 +87,7 @@ final class OwnWriteService {
                     .filter(table -> !wasOnlyRefilled(branch, table.table(), snapshot))
                     .toList(),
                 Set.of(),
-                histories == null ? null : OwnHistories.read(branch, histories, snapshot)))
+                null))
         .whenComplete((_, _) -> snapshot.close());
   }
 

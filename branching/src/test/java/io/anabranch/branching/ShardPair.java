@@ -447,6 +447,7 @@ final class ShardPair implements AutoCloseable {
             null,
             keepsRows,
             null,
+            null,
             null));
   }
 

@@ -482,7 +482,6 @@ final class FakeShards {
       serve(
           BranchRequests.Drop.class,
           drop -> step(drop.branch(), drop.step(), () -> branches.remove(drop.branch())));
-      serve(OwnWriteRequests.ReadOwnKeys.class, _ -> new OwnWriteRequests.OwnKeys(Map.of()));
       serve(
           OwnWriteRequests.Summarize.class,
           summarize -> {

@@ -8,11 +8,9 @@ import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
-import io.anabranch.api.Recordings;
 import io.anabranch.api.Role;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,14 +118,12 @@ class RevertWindowTest extends CatalogFixture {
     owner.awaitMerge("b", _ -> {});
     owner.applyMerge("b", false, Duration.ofHours(1));
     owner.awaitMerge("b", _ -> {});
-    var done = Recordings.Done.of(owner.mergeStatus("b").id(), List.of(), false);
-    assertProblem(Kind.FORBIDDEN, "application", () -> owner.recorded("b", done));
-    catalog.user("ci", Role.DEVELOPER, Role.APPLICATION).recorded("b", done);
+
     owner.await(owner.dropBranch("b"), _ -> {});
     owner.await(owner.revertMerge("b", Messages.Revert.PLAIN), _ -> {});
     assertThat(admin.audit().entries())
         .extracting(entry -> entry.action())
-        .contains("merge.keep", "merge.recorded", "merge.reverted");
+        .contains("merge.keep", "merge.reverted");
   }
 
   @Test

@@ -282,10 +282,7 @@ final class MergeCommand extends Subcommand {
 
   private int report(MergeStatus merge) {
     tool.print(merge, Reports::merge);
-    if (merge.state() == MergeStatus.State.MERGED && !merge.migrationTables().isEmpty()) {
-      // With --json the reminder must still reach whoever reads a script's log.
-      (tool.json() ? System.err : System.out).println(Reports.migrationReminder(merge));
-    }
+
     return exitCode(merge);
   }
 

@@ -185,11 +185,6 @@ final class Reports {
         + headStart(merge);
   }
 
-  static String migrationReminder(MergeStatus merge) {
-    return "The branch wrote migration history (%s), which a merge does not carry. Record it, or the migrations will run again.\nNext: anabranch record-migrations %s"
-        .formatted(String.join(", ", merge.migrationTables()), merge.branch());
-  }
-
   /** What the merge leaves behind, and what would block it. */
   private static String rows(MergeStatus merge) {
     return (merge.ownRows().isEmpty()
@@ -223,17 +218,16 @@ final class Reports {
     return merge.buildingAhead() ? "\nProduction builds it during the review." : "";
   }
 
+  /** A revert takes back the history that its merge carried, but not what 0.5.0 recorded. */
   static String historyAfterRevert(MergeHistory.Entry merge) {
-    if (merge.state() != MergeStatus.State.REVERTED
-        || (merge.migrationTables().isEmpty() && !merge.recorded())) {
+    if (merge.state() != MergeStatus.State.REVERTED || !merge.recorded()) {
       return "";
     }
     String tables =
         merge.migrationTables().isEmpty()
             ? ""
             : " (" + Words.plain(String.join(", ", merge.migrationTables())) + ")";
-    return (merge.recorded() ? "\nProduction's" : "\nIf they were recorded by hand, production's")
-        + " history"
+    return "\nProduction's history"
         + tables
         + " still lists this merge's migrations as run. Delete them there. To try them again, use a new branch.";
   }

@@ -34,11 +34,6 @@ public record MergeResult(
     return conflicts.isEmpty();
   }
 
-  /** Returns whether a column loses its values to a new one of the same name. */
-  public boolean addsAColumnAgain() {
-    return warnings.stream().anyMatch(warning -> warning.contains(Warnings.ADDED_AGAIN));
-  }
-
   /** Returns all that keeps a merge from beginning. */
   public List<Conflict> obstacles() {
     return isClean() ? untilRebase : conflicts;

@@ -6,7 +6,6 @@ import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,79 +41,30 @@ public final class OwnWriteRequests {
   /**
    * Sent by the catalog, for the review of a merge.
    *
-   * @param histories the tables to report as histories; null before version 6
+   * @param histories empty, and read only by 0.5.0
    */
   public record Summarize(DatabaseId branch, @Nullable Set<String> histories)
       implements Request<Summary> {
     public Summarize(DatabaseId branch) {
-      this(branch, null);
+      this(branch, Set.of());
     }
   }
 
-  /** Sent by the catalog from version 6, for the recording of a branch that is not fed. */
-  public record ReadOwnKeys(DatabaseId branch, Set<String> tables) implements Request<OwnKeys> {}
-
-  /**
-   * The primary keys that a branch has written or deleted, each as texts by column. A table is left
-   * out if it has no such key, or too many.
-   */
-  public record OwnKeys(Map<String, List<Map<String, String>>> byTable) {}
-
-  /**
-   * What a branch has done to one history, as hashes of the migrations' names.
-   *
-   * @param listed by its own rows
-   * @param removed by the keys that it deleted, which are names only where a tool chooses its keys
-   * @param replaced the versions of production's that it replaced, where a version is a number
-   */
-  public record OwnHistory(Set<Long> listed, Set<Long> removed, Set<Long> replaced) {
-    public static final OwnHistory NONE = new OwnHistory(Set.of(), Set.of(), Set.of());
-
-    public OwnHistory and(OwnHistory other) {
-      return new OwnHistory(
-          Set.copyOf(Sets.union(listed, other.listed)),
-          Set.copyOf(Sets.union(removed, other.removed)),
-          Set.copyOf(Sets.union(replaced, other.replaced)));
-    }
-
-    /** A tool that keeps only its present version removes one as it lists the next. */
-    public boolean hasLostRowsSince(OwnHistory earlier) {
-      return !listed.containsAll(earlier.listed)
-          || (listed.equals(earlier.listed) && !earlier.removed.containsAll(removed));
-    }
-
-    public boolean hasRunAny(Set<Long> migrations) {
-      return !Collections.disjoint(Sets.union(listed, removed), migrations);
-    }
-
-    /** Returns whether the branch lists these migrations, or has gone on from them. */
-    public boolean hasRun(Set<Long> migrations) {
-      return Sets.union(listed, removed).containsAll(migrations);
-    }
-  }
+  /** The hashes that 0.5.0 kept of what a branch had done to a history. Its reviews hold them. */
+  public record OwnHistory(Set<Long> listed, Set<Long> removed, Set<Long> replaced) {}
 
   /**
    * A branch's own writes on one shard.
    *
    * @param rowsByTable the rows written or deleted, for each table that has any
    * @param unsettled empty, and read only by 0.4.0
-   * @param histories those of the tables asked for that it wrote; null if none was asked for
+   * @param histories set only by 0.5.0
    */
   public record Summary(
       Map<String, Long> rowsByTable,
       List<TableWrites> writes,
       Set<TableId> unsettled,
       @Nullable Map<String, OwnHistory> histories) {
-    /** Joins the histories of several shards. */
-    public static Map<String, OwnHistory> histories(List<Summary> shards) {
-      Map<String, OwnHistory> all = new TreeMap<>();
-      for (Summary shard : shards) {
-        if (shard.histories != null) {
-          shard.histories.forEach((table, own) -> all.merge(table, own, OwnHistory::and));
-        }
-      }
-      return all;
-    }
 
     /** Adds up the rows of several shards, in the order of the tables' names. */
     public static Map<String, Long> rowsByTable(List<Summary> shards) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     agree on that too.
  * @param revert the change that would revert this one, if production is to keep its shadows current
  * @param resetTables the only tables whose own rows a reset discards, or null for all
+ * @param pinning the history that one shard of a branch takes with its base
  */
 public record SwitchPlan(
     long fromVersion,
@@ -37,7 +38,8 @@ public record SwitchPlan(
     @Nullable Overlap overlap,
     @Nullable Boolean keepsRows,
     @Nullable SchemaChange revert,
-    @Nullable Set<TableId> resetTables) {
+    @Nullable Set<TableId> resetTables,
+    HistoryRequests.@Nullable Pinning pinning) {
 
   /**
    * Lets a switch be pending beside others, each on its own tables.
@@ -48,56 +50,83 @@ public record SwitchPlan(
   public record Overlap(long switchId, Set<Long> earlier) {}
 
   public SwitchPlan(long fromVersion, SchemaChange change, @Nullable Anchor anchor) {
-    this(fromVersion, change, anchor, null, null, null, true, null, true, null, null);
+    this(fromVersion, change, anchor, null, null, null, true, null, true, null, null, null);
   }
 
   /** Returns the switch for DDL on a branch. */
   public static SwitchPlan edit(long fromVersion, SchemaChange change, Anchor anchor) {
     return new SwitchPlan(
-        fromVersion, change, anchor, null, null, true, null, null, true, null, null);
+        fromVersion, change, anchor, null, null, true, null, null, true, null, null, null);
   }
 
   /** Returns a branch's rebase, which no own write to some of its tables may precede. */
   public static SwitchPlan rebase(
       long fromVersion, SchemaChange change, Anchor anchor, Set<TableId> unwritten) {
     return new SwitchPlan(
-        fromVersion, change, anchor, unwritten, null, null, true, null, true, null, null);
+        fromVersion, change, anchor, unwritten, null, null, true, null, true, null, null, null);
   }
 
   /** Returns the switch that keeps a branch's schema and discards its own rows. */
   public static SwitchPlan reset(long fromVersion, Anchor anchor) {
     return new SwitchPlan(
-        fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null, null, null, null);
+        fromVersion,
+        SchemaChange.NONE,
+        anchor,
+        null,
+        true,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   /** Returns the switch that discards a branch's own rows in some tables. */
   public static SwitchPlan reset(long fromVersion, Anchor anchor, Set<TableId> tables) {
     return new SwitchPlan(
-        fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null, null, null, tables);
+        fromVersion,
+        SchemaChange.NONE,
+        anchor,
+        null,
+        true,
+        null,
+        null,
+        null,
+        null,
+        null,
+        tables,
+        null);
   }
 
   /** Returns a switch of production that needs some tables empty. */
   public static SwitchPlan direct(long fromVersion, SchemaChange change, Set<TableId> mustBeEmpty) {
     return new SwitchPlan(
-        fromVersion, change, null, mustBeEmpty, null, null, true, null, true, null, null);
+        fromVersion, change, null, mustBeEmpty, null, null, true, null, true, null, null, null);
   }
 
   /** Returns the switch for a merge that can be reverted by another change. */
   public static SwitchPlan revertible(long fromVersion, SchemaChange change, SchemaChange revert) {
     return new SwitchPlan(
-        fromVersion, change, null, null, null, null, true, null, true, revert, null);
+        fromVersion, change, null, null, null, null, true, null, true, revert, null, null);
   }
 
   public SwitchPlan with(Overlap others) {
-    return copy(fromVersion, others);
+    return copy(fromVersion, others, pinning);
+  }
+
+  public SwitchPlan with(HistoryRequests.Pinning history) {
+    return copy(fromVersion, overlap, history);
   }
 
   /** Returns the plan as it swaps, after other switches have raised the schema's version. */
   public SwitchPlan from(long version) {
-    return copy(version, overlap);
+    return copy(version, overlap, pinning);
   }
 
-  private SwitchPlan copy(long version, @Nullable Overlap others) {
+  private SwitchPlan copy(
+      long version, @Nullable Overlap others, HistoryRequests.@Nullable Pinning history) {
     return new SwitchPlan(
         version,
         change,
@@ -109,7 +138,8 @@ public record SwitchPlan(
         others,
         keepsRows,
         revert,
-        resetTables);
+        resetTables,
+        history);
   }
 
   /**
@@ -131,6 +161,13 @@ public record SwitchPlan(
   /** Returns whether it resets the whole branch, or one of these tables. */
   public boolean resetsAny(Collection<TableId> tables) {
     return resets() && (resetTables == null || !Collections.disjoint(resetTables, tables));
+  }
+
+  /**
+   * Returns the tables whose rows a branch gets anew, so that no write to them may come between.
+   */
+  public Set<TableId> repinned() {
+    return pinning == null ? Set.of() : pinning.seen().keySet();
   }
 
   public boolean requiresEmpty(TableId table) {

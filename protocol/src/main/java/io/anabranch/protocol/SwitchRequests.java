@@ -102,6 +102,8 @@ public final class SwitchRequests {
           awaited);
     }
 
+public Progress failing(String reason) { return new Progress(phase, rowsCopied, rowsTotal, bytesCopied, misfits, swapPosition, longestBlockMicros, reason, awaited); }
+
     public Progress with(Misfit.Listing found) {
       return new Progress(
           phase,
@@ -147,9 +149,20 @@ public final class SwitchRequests {
    *
    * @param schemaVersion the one that the swap leads on from. A shard that has lost an earlier swap
    *     refuses, or it would get a schema that no other has.
+   * @param cargo the rows that commit with this attempt. If production contradicts them, the
+   *     refusal has a failure
    */
-  public record Arm(DatabaseId database, long switchId, long attempt, long schemaVersion)
-      implements Request<Progress> {}
+  public record Arm(
+      DatabaseId database,
+      long switchId,
+      long attempt,
+      long schemaVersion,
+      HistoryRequests.@Nullable Cargo cargo)
+      implements Request<Progress> {
+    public Arm(DatabaseId database, long switchId, long attempt, long schemaVersion) {
+      this(database, switchId, attempt, schemaVersion, null);
+    }
+  }
 
   /** Writes the decision record if it is still empty, and returns what it holds. */
   public record Decide(DatabaseId database, long switchId, long attempt, Outcome proposed)

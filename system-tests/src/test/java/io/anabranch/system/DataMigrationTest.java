@@ -31,7 +31,8 @@ class DataMigrationTest {
 
   private static final String ADD = "ALTER TABLE @ ADD currency text NOT NULL DEFAULT 'USD'";
   private static final String RAN = "INSERT INTO django_migrations (name) VALUES ('@')";
-  private static final String LOGGED = "INSERT INTO our_log VALUES (gen_random_uuid()::text)";
+  private static final String NEXT = RAN.replace("@", "@_next");
+private static final String LOGGED = "INSERT INTO our_log VALUES (gen_random_uuid()::text)";
   private static final String MIGRATING = "SET anabranch.migration = on";
   private static final String WRITE = "UPDATE @ SET n = n + 1 WHERE id = 1";
 
@@ -187,10 +188,9 @@ class DataMigrationTest {
 
     assertThat(api.diff(name).warnings()).noneMatch(text -> text.contains("wrote rows"));
     apply();
-    cluster.ok("record-migrations", name);
     assertThat(recorded()).hasSize(1);
 
-    run("ALTER TABLE @ DROP n", RAN);
+run("ALTER TABLE @ DROP n", NEXT);
     assertPasses();
   }
 
@@ -246,22 +246,18 @@ class DataMigrationTest {
   }
 
   @Test
-  void aWaivedMigrationIsShownToItsApproverAndRecordedOnlyWhenToldTo() throws SQLException {
+  void aWaivedMigrationIsShownToItsApproverAndListedUntilItsRevert() throws SQLException {
     run(ADD, WRITE, RAN);
     cluster.ok("merge", "request", name, "--without-rows");
     assertThat(api.approveMerge(name, null).warnings())
         .anyMatch(text -> text.contains("wrote rows of " + name));
     apply();
 
-    assertNotRecorded();
-    cluster.ok("record-migrations", name, "--without-rows");
-    assertThat(recorded()).hasSize(1);
-    run("CREATE INDEX ON plans (spare)", RAN);
+    cluster.ok("record-migrations", name, "--without-rows"); assertThat(recorded()).hasSize(1); run("CREATE INDEX ON plans (spare)", NEXT);
     assertPasses();
 
     drop();
-    assertThat(cluster.run("merge", "revert", name).errors())
-        .contains("django_migrations", "still lists");
+    cluster.ok("merge", "revert", name); assertThat(recorded()).isEmpty();
     api.await(api.createBranch(name, false, null), _ -> {});
   }
 
@@ -271,9 +267,7 @@ class DataMigrationTest {
     run(WRITE, RAN);
     assertNotRecorded();
 
-    apply();
-    assertNotRecorded();
-  }
+api.approveMerge(name, null); assertRefused("not the one that its request showed", "merge", "apply", name); assertLeavesRows("merge", "request", name); assertNotRecorded(); }
 
   @Test
   void aHistoryOfAnotherNameIsLeftAsideOnceTheRequestNamesIt() throws SQLException {
@@ -291,19 +285,11 @@ class DataMigrationTest {
         .hasMessageContaining("rows of " + name);
   }
 
-  @Test
-  void aHistoryOfAnotherNameIsNotRecordedBesideRowsThatNoRequestJudged() throws SQLException {
-    run(WRITE, LOGGED);
-    assertLeavesRows("record-migrations", name, "--table", "our_log");
+@Test void aHistoryOfAnotherNameThatNoRequestNamedIsNotRecorded() throws SQLException {
+run(ADD); assertPasses(); run(WRITE, LOGGED); apply();
 
-    cluster.ok("branch", "reset", name);
-    run(ADD);
-    assertPasses();
-    run(WRITE, LOGGED);
-    apply();
-    assertLeavesRows("record-migrations", name, "--table", "our_log");
-    cluster.ok("record-migrations", name, "--table", "our_log", "--without-rows");
-  }
+assertRefused("--history-table our_log", "record-migrations", name, "--table", "our_log");
+assertThat(cluster.query(PRODUCTION, "SELECT * FROM our_log")).isEmpty(); }
 
   @Test
   void aResetThatKeepsAHistoryOfAnotherNameForgetsNoRows() throws SQLException {
@@ -325,8 +311,7 @@ class DataMigrationTest {
 
     run(LOGGED);
 
-    assertThat(api.diff(name).warnings()).anyMatch(text -> text.contains("wrote rows"));
-    assertLeavesRows("merge", "request", name, "--history-table", "our_log");
+    api.approveMerge(name, null); assertRefused("not the one that its request showed", "merge", "apply", name); assertLeavesRows("merge", "request", name, "--history-table", "our_log");
   }
 
   @Test
@@ -344,10 +329,7 @@ class DataMigrationTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aHistoryThatTestsEmptiedIsNeitherMergedNorRecorded(boolean merged) throws SQLException {
-    on(PRODUCTION, RAN);
-    cluster.ok("branch", "wait", name);
-    run(ADD, RAN.replace("@", "@_next"));
+  void aHistoryThatTestsEmptiedIsNeitherMergedNorRecorded(boolean merged) throws SQLException { on(PRODUCTION, RAN); rebase(); run(ADD, NEXT);
     assertPasses();
     if (merged) {
       apply();
@@ -363,13 +345,13 @@ class DataMigrationTest {
 
     assertThat(outcome.exitCode()).isEqualTo(3);
     assertThat(outcome.json().get("message").asText())
-        .contains("django_migrations", "after its request");
+        .contains(merged ? "no merge has carried" : "not the one that its request showed");
     assertThat(recorded()).hasSize(1);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void equalUpdatesAreOneOnlyIfTheirMigrationsAre(boolean shared) throws SQLException {
+  void equalUpdatesOfTwoMigrationsAreNeverTakenForOne(boolean shared) throws SQLException {
     String other = name + "-other";
     api.await(api.createBranch(other, false, null), _ -> {});
     on(other, MIGRATING, "UPDATE @ SET n = n + 5", RAN);
@@ -379,14 +361,10 @@ class DataMigrationTest {
     cluster.merge(other);
     api.await(api.dropBranch(other), _ -> {});
 
-    assertThat(cluster.run("merge", "apply", name).exitCode()).isEqualTo(shared ? 0 : 3);
-    if (!shared) {
-      assertThat(cluster.run("branch", "rebase", name).json().toString())
-          .contains("different migrations");
-      assertThat(catchThrowableOfType(ApiException.class, () -> api.requestMerge(name)))
-          .hasMessageContaining("different migrations");
-    }
-  }
+    assertThat(cluster.run("merge", "apply", name).exitCode()).isEqualTo(3);
+String reason = shared ? "run it on a new branch" : "different migrations";
+assertRefused(reason, "branch", "rebase", name);
+assertRefused(reason, "merge", "request", name); }
 
   @Test
   void aMigrationRenamesAContentTypeInProductionAndCannotDeleteOne() throws SQLException {
@@ -408,8 +386,7 @@ class DataMigrationTest {
     apply();
 
     assertThat(cluster.query(PRODUCTION, "SELECT model FROM django_content_type"))
-        .containsExactly(name);
-  }
+        .containsExactlyInAnyOrder(name, "new"); }
 
   @Test
   void aHistoryWithoutAKeyIsRecordedOnce() throws SQLException {
@@ -430,11 +407,9 @@ class DataMigrationTest {
     withHistory("version bigint PRIMARY KEY, dirty boolean", "2");
     run(ADD, "TRUNCATE @_at", "INSERT INTO @_at VALUES (3)");
     on(PRODUCTION, "TRUNCATE @_at", "INSERT INTO @_at VALUES (1)");
-    cluster.ok("merge", "request", name, "--history-table", name + "_at");
-    apply();
+    
 
-    assertThat(cluster.run("record-migrations", name, "--table", name + "_at").json().toString())
-        .contains("rolled back version 2");
+assertRefused("run it on a new branch", "merge", "request", name, "--history-table", name + "_at");
   }
 
   private void withHistory(String columns, String row) throws SQLException {
@@ -443,12 +418,11 @@ class DataMigrationTest {
     cluster.ok("branch", "wait", name);
   }
 
-  private void assertLeavesRows(String... command) {
-    var outcome = cluster.run(command);
-    assertThat(outcome.exitCode()).isEqualTo(3);
-    assertThat(outcome.json().get("message").asText())
-        .contains("rows of " + name, "--without-rows");
-  }
+  private void assertLeavesRows(String... command) { assertThat(refusalOf(command)).contains("rows of " + name, "--without-rows"); }
+
+private static void assertRefused(String reason, String... command) { assertThat(refusalOf(command)).contains(reason); }
+
+private static String refusalOf(String... command) { var outcome = cluster.run(command); assertThat(outcome.exitCode()).isEqualTo(3); return outcome.json().get("message").asText(); }
 
   private void copy(String target, String rows) throws Exception {
     try (Connection connection = cluster.connect(name)) {
@@ -475,8 +449,7 @@ class DataMigrationTest {
   }
 
   private void assertNotRecorded() throws SQLException {
-    assertLeavesRows("record-migrations", name);
-    assertThat(recorded()).isEmpty();
+    assertRefused("no merge has carried", "record-migrations", name); assertThat(recorded()).isEmpty();
   }
 
   private List<String> recorded() throws SQLException {

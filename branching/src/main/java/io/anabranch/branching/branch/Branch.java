@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.branching.legacy.KeyChange;
 import io.anabranch.branching.legacy.OldRules;
 import io.anabranch.branching.legacy.Rekeying;
@@ -9,11 +10,15 @@ import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.HistoryRequests;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.RootEditor;
@@ -165,7 +170,9 @@ public record Branch(
   public boolean isFedByGuessing(History history) {
     return fed != null
         && pending == null
-        && history.mappings(fed.productionVersion(), anchor, schema()).isEmpty();
+        && history
+            .mappings(fed.productionVersion(), anchor, schema(), overlay.pinned().keySet())
+            .isEmpty();
   }
 
   public BranchRequests.Feeding feeding() {
@@ -258,6 +265,44 @@ public record Branch(
       }
     }
     return misfits;
+  }
+
+  /** Returns a table as production's rows and the branch's own writes over them. */
+  public HistoryRequests.Part history(Table table, StoreReader store) {
+    TableId id = table.id();
+    BaseTable base = base().tables().get(id);
+    boolean absent = base != null && base.isAbsent(store);
+    if (absent && overlay.entries(id, store) > 0) {
+      throw new CallException.NotDelivered("table " + table.name() + " is still being copied");
+    }
+    TableReader fed = base == null || absent ? null : base.reader(table, baseTrees(store));
+    List<Bytes> rows =
+        fed != null
+            ? HistoryRequests.rowsOf(fed.scan(KeyRange.ALL, false))
+            : absent ? null : List.of();
+    TableReader written = PlacedReader.of(overlay.rows(), id, store);
+    List<RowChange> own = new ArrayList<>();
+    try (RowCursor keys = HiddenKeys.scan(overlay, table, store)) {
+      for (long bytes = 0; (rows != null || own.isEmpty()) && keys.next(); ) {
+        Bytes key = keys.key();
+        Bytes after = written.get(key);
+        boolean found = !HiddenKeys.isInsert(keys.value());
+        own.add(
+            new RowChange(
+                id,
+                key,
+                found && fed != null ? fed.get(key) : null,
+                after,
+                found ? RowChange.FOUND : Bytes.EMPTY));
+        bytes += key.length() + (after == null ? 0 : after.length());
+        if (bytes > HistoryRequests.MOST_BYTES) {
+          rows = null;
+        }
+      }
+    }
+    Overlay.Pinned pin = overlay.pinned().get(id);
+    return new HistoryRequests.Part(
+        table, overlay.digest(id, store), rows, own, pin == null ? null : pin.fingerprint());
   }
 
   /** Applies a commit made on the branch. */

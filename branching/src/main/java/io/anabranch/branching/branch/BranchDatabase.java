@@ -107,12 +107,17 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
   @Override
   public Misfit.Listing switchMisfits(SwitchPlan plan, StoreReader store, int limit) {
     for (Table table : schema().tables()) {
-      if (plan.requiresEmpty(table.id()) && branch.overlay().entries(table.id(), store) > 0) {
+      Long seen = plan.pinning() == null ? null : plan.pinning().seen().get(table.id());
+      boolean changed = seen != null && seen != digest(table.id(), store);
+      if (changed
+          || (plan.requiresEmpty(table.id()) && branch.overlay().entries(table.id(), store) > 0)) {
         var written =
             new Misfit(
                 table.name(),
                 List.of(),
-                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                changed
+                    ? SqlState.SERIALIZATION_FAILURE
+                    : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "the branch has written to table \"%s\" meanwhile".formatted(table.name()));
         return new Misfit.Listing(1, List.of(written));
       }
@@ -135,5 +140,10 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
                       + base.placement().trees().stream().mapToLong(store::diskBytes).sum()));
     }
     return sizes;
+  }
+
+  @Override
+  public long digest(TableId table, StoreReader store) {
+    return branch.overlay().digest(table, store);
   }
 }

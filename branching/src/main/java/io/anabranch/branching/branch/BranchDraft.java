@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.anabranch.branching.legacy.OldRules;
 import io.anabranch.branching.log.LogTail;
@@ -12,6 +13,7 @@ import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.HistoryRequests;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeDef;
@@ -80,8 +82,11 @@ public final class BranchDraft {
   public static Branch unedited(ChangeContext context, Tables mirror, @Nullable Boolean shortcuts) {
     var anchor = new SwitchPlan.Anchor(mirror.schema().version(), SchemaChange.NONE, shortcuts);
     Schema schema = Hidden.strip(mirror.schema());
+
     Base base =
-        context.plan(context.livePlanner(false), mirror, anchor, schema, Map.of()).orElseThrow();
+        context
+            .plan(context.livePlanner(false), mirror, anchor, schema, Map.of(), Map.of())
+            .orElseThrow();
     return new Branch(
         0,
         0,
@@ -138,7 +143,7 @@ public final class BranchDraft {
     hold = held.with(at, new Hold.Past(Objects.requireNonNull(held.past()).stamp(), true));
     startPosition = at.position();
     if (pending != null) {
-      swap();
+      swap(null);
     }
   }
 
@@ -157,7 +162,7 @@ public final class BranchDraft {
   }
 
   public void reset() {
-    overlay = Overlay.create(context.draft(), overlay.rows().schema());
+    overlay = Overlay.create(context.draft(), overlay.rows().schema()).withPins(overlay.pinned());
     if (pending != null) {
       beginSwitch(pending.change(), pending.anchor(), pending.defersBuild());
     }
@@ -168,9 +173,25 @@ public final class BranchDraft {
     overlay = overlay.without(context.draft(), tables);
   }
 
-  public void beginSwitch(
+  private void beginSwitch(
       SchemaChange change, SwitchPlan.Anchor next, @Nullable Boolean defersBuild) {
     begin(change, next, overlay.shadow(context.draft(), change, context.rules()), defersBuild);
+  }
+
+  /**
+   * Starts a switch. Its new pins stay empty until the swap, since no batch can write a tree that
+   * it makes.
+   */
+  public void beginSwitch(SwitchPlan plan) {
+    SwitchPlan.Anchor next =
+        Objects.requireNonNull(plan.anchor(), "a branch's switch needs an anchor");
+    Overlay own = overlay.shadow(context.draft(), plan.change(), context.rules());
+    if (plan.pinning() != null) {
+      own = own.repinned(context.draft(), plan.pinning());
+    } else if (next.productionVersion() != anchor.productionVersion()) {
+      own = own.withPins(Map.of());
+    }
+    begin(plan.change(), next, own, plan.defersBuild());
   }
 
   private void begin(
@@ -188,10 +209,14 @@ public final class BranchDraft {
     pending = null;
   }
 
-  public void swap() {
+  public void swap(HistoryRequests.@Nullable Pinning pinning) {
     Branch.Pending done = Objects.requireNonNull(pending, "no switch is under way");
     Base base = Objects.requireNonNull(done.base(), "the switch is not planned yet");
-    HiddenKeys.countUnlisted(context, overlay, done);
+    HiddenKeys.countUnlisted(
+        context, overlay, done, pinning == null ? Set.of() : pinning.seen().keySet());
+    if (pinning != null) {
+      done.overlay().fill(context.batch(), pinning);
+    }
     overlay = done.overlay().promote(context.draft()).withNotesOf(overlay);
     anchor = done.anchor();
     fed = done.live() ? base : null;
@@ -249,7 +274,13 @@ public final class BranchDraft {
   public void follow(
       ProductionTables old, ProductionTables.Shadow swapped, LogTail before, Tables mirror) {
     oldRules.swapsFrom(old.current());
-    SchemaChange change = swapped.change();
+    SchemaChange change =
+        swapped
+            .change()
+            .withTables(
+                swapped.change().tables().stream()
+                    .filter(table -> !overlay.pinned().containsKey(table.id()))
+                    .toList());
     Base base = fed;
     if (base == null) {
       return;
@@ -274,7 +305,12 @@ public final class BranchDraft {
 
   private Optional<Base> planLive(Tables mirror, Map<TableId, BaseTable> kept) {
     return context.plan(
-        context.livePlanner(keepsRows), mirror, anchor, overlay.rows().schema(), kept);
+        context.livePlanner(keepsRows),
+        mirror,
+        anchor,
+        overlay.rows().schema(),
+        overlay.pinned(),
+        kept);
   }
 
   /** A switch under way must always have rows to build from: live ones, or else a hold's. */
@@ -284,7 +320,11 @@ public final class BranchDraft {
         || version < pending.anchor().productionVersion()
         || context
             .history()
-            .mappings(version, pending.anchor(), pending.overlay().rows().schema())
+            .mappings(
+                version,
+                pending.anchor(),
+                pending.overlay().rows().schema(),
+                pending.overlay().pinned().keySet())
             .isPresent();
   }
 
@@ -460,7 +500,8 @@ public final class BranchDraft {
       boolean live) {
     Schema schema = change.overlay().rows().schema();
     Map<TableId, BaseTable> kept = keptBy(change, present);
-    Optional<Base> built = context.plan(planner, production, change.anchor(), schema, kept);
+    Optional<Base> built =
+        context.plan(planner, production, change.anchor(), schema, change.overlay().pinned(), kept);
     if (!Boolean.TRUE.equals(change.defersBuild())) {
       return built;
     }
@@ -492,7 +533,10 @@ public final class BranchDraft {
   private Map<TableId, BaseTable> keptBy(Branch.Pending change, @Nullable Base base) {
     return base == null || change.anchor().productionVersion() != anchor.productionVersion()
         ? Map.of()
-        : untouched(base, change.change());
+        : Maps.filterKeys(
+            untouched(base, change.change()),
+            table ->
+                Objects.equals(overlay.pinned().get(table), change.overlay().pinned().get(table)));
   }
 
   private static Map<TableId, BaseTable> untouched(Base base, SchemaChange change) {

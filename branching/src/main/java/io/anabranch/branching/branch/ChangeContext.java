@@ -4,6 +4,7 @@ import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Placer;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -24,32 +25,40 @@ import java.util.Set;
  */
 public record ChangeContext(
     Batch batch, Store store, ForestDraft draft, History history, Set<TreeId> complete) {
-  /** Plans a base over production's tables, keeping those of an earlier base that pass a test. */
+  /** Plans a base over production's tables and some pins, keeping some of an earlier base. */
   Optional<Base> plan(
       TablePlanner planner,
       Tables production,
       SwitchPlan.Anchor anchor,
       Schema schema,
+      Map<TableId, Overlay.Pinned> pins,
       Map<TableId, BaseTable> kept) {
     long version = production.schema().version();
     return history
-        .mappings(version, anchor, schema)
+        .mappings(version, anchor, schema, pins.keySet())
         .map(mappings -> {
           Map<TableId, BaseTable> tables = new HashMap<>();
           for (Table table : schema.tables()) {
-            RowMapping mapping = mappings.get(table.id());
+            TableId id = table.id();
+            Overlay.Pinned pin = pins.get(id);
+            RowMapping mapping =
+                pin == null
+                    ? mappings.get(id)
+                    : anchor.edits().find(id).orElse(null) instanceof TableChange.Altered edit
+                        ? edit.rows()
+                        : RowMapping.identity(table.layout());
             if (mapping != null) {
-              BaseTable planned = kept.get(table.id());
+              BaseTable planned = kept.get(id);
               if (planned == null) {
-                Table source = production.schema().table(table.id());
-                TreeId rows = production.placement(table.id()).rows();
+                Table source = pin == null ? production.schema().table(id) : pin.source();
+                TreeId rows = pin == null ? production.placement(id).rows() : pin.rows();
                 RowMapping reading = mapping.reading(source.layout());
                 planned =
                     anchor.needsCopy(reading)
                         ? planner.copied(source, rows, table, reading)
                         : planner.built(source, rows, table, reading);
               }
-              tables.put(table.id(), planned);
+              tables.put(id, planned);
             }
           }
           return new Base(version, tables);

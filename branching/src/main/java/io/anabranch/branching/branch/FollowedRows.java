@@ -54,9 +54,11 @@ public final class FollowedRows implements FedRows {
     deletes.keepAfter(foundAt);
   }
 
-  /** Returns whether a table of a branch has rows of production. */
+  /** Returns whether the feed writes a table of a branch. */
   public static boolean isFed(Database database, TableId table) {
-    return branchOf(database).base().tables().containsKey(table);
+    Branch branch = branchOf(database);
+    return branch.base().tables().containsKey(table)
+        && !branch.overlay().pinned().containsKey(table);
   }
 
   private static Branch branchOf(Database database) {

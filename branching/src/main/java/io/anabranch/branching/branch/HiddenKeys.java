@@ -12,12 +12,14 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.RootEditor;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.TreeReader;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +53,10 @@ public final class HiddenKeys {
   private HiddenKeys() {}
 
   /** Counts the own rows of each table to which a swap gives a new tree of hidden keys. */
-  static void countUnlisted(ChangeContext context, Overlay before, Branch.Pending swapped) {
+  static void countUnlisted(
+      ChangeContext context, Overlay before, Branch.Pending swapped, Set<TableId> replaced) {
     for (TableChange change : swapped.change().tables()) {
-      if (change instanceof TableChange.Altered altered) {
+      if (change instanceof TableChange.Altered altered && !replaced.contains(change.id())) {
         TreeId keys = swapped.overlay().hidden(altered.after().id());
         if (!keys.equals(before.hidden(change.id()))) {
           long rows =

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Production's schema changes that this mirror has seen, each under the version that it started
@@ -27,6 +28,9 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
 
   /** Returns the merges that a branch undoes on one of its tables, newest first. */
   public List<Undone> undoneBy(Branch branch, TableId table) {
+    if (branch.overlay().pinned().containsKey(table)) {
+      return List.of();
+    }
     long anchored = branch.anchor().productionVersion();
     return undo(table, visible(anchored, Math.max(anchored, branch.base().productionVersion())))
         .orElseThrow()
@@ -53,7 +57,8 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
     long anchored = branch.anchor().productionVersion();
     long fedTo = Math.max(anchored, branch.base().productionVersion());
     // Every read asks, and only the second span, which leaves out what was reverted, is costly.
-    return new Span(List.copyOf(changes.subMap(anchored, fedTo).values()), true)
+    return !branch.overlay().pinned().containsKey(table)
+        && new Span(List.copyOf(changes.subMap(anchored, fedTo).values()), true)
             .isUndoneByGuessing(table)
         && span(fedTo, anchored).isUndoneByGuessing(table);
   }
@@ -100,11 +105,19 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
    */
   public Optional<Map<TableId, RowMapping>> mappings(
       long version, SwitchPlan.Anchor anchor, Schema branch) {
+    return mappings(version, anchor, branch, Set.of());
+  }
+
+  /** Does the same, but for the tables whose rows are pinned. */
+  Optional<Map<TableId, RowMapping>> mappings(
+      long version, SwitchPlan.Anchor anchor, Schema branch, Set<TableId> pinned) {
     Span span = span(version, anchor.productionVersion());
     Map<TableId, RowMapping> mappings = new HashMap<>();
     for (Table table : branch.tables()) {
       TableChange edit = anchor.edits().find(table.id()).orElse(null);
-      if (edit instanceof TableChange.Created || !span.keeps(table.id())) {
+      if (edit instanceof TableChange.Created
+          || pinned.contains(table.id())
+          || !span.keeps(table.id())) {
         continue;
       }
       RowMapping edited =

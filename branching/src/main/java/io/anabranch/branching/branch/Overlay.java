@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import com.google.common.collect.Maps;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.legacy.NotedUpdates;
 import io.anabranch.branching.legacy.OldRules;
@@ -10,16 +11,21 @@ import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.store.RootEditor;
+import io.anabranch.protocol.HistoryRequests.Pin;
+import io.anabranch.protocol.HistoryRequests.Pinning;
+import io.anabranch.store.Batch;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +35,59 @@ import org.jspecify.annotations.Nullable;
  * @param hidden the {@link HiddenKeys} of each table
  * @param noted what an earlier release noted of those writes, which is read at the upgrade
  * @param identities only for the {@link OldRules}
+ * @param pins null if there are none
  */
 public record Overlay(
     Tables rows,
     Map<TableId, TreeId> hidden,
     @Nullable NotedUpdates noted,
-    @Nullable Map<TableId, RowIdentity> identities) {
+    @Nullable Map<TableId, RowIdentity> identities,
+    @Nullable Map<TableId, Pinned> pins) {
+  /** Production's rows of a migration tool's table, as of the branch's base. They are not fed. */
+  public record Pinned(Table source, TreeId rows, long fingerprint) {}
+
+  public Map<TableId, Pinned> pinned() {
+    return pins == null ? Map.of() : pins;
+  }
+
+  Overlay withPins(Map<TableId, Pinned> next) {
+    return new Overlay(rows, hidden, noted, identities, next.isEmpty() ? null : Map.copyOf(next));
+  }
+
+  /** Returns this overlay with empty trees for the new pins and for the own rows over them. */
+  Overlay repinned(ForestDraft draft, Pinning pinning) {
+    Map<TableId, Pinned> next = new HashMap<>(Maps.filterKeys(pinned(), pinning.kept()::contains));
+    for (Pin pin : pinning.pins()) {
+      next.put(
+          pin.source().id(),
+          new Pinned(pin.source(), draft.root(pin.source().layout()), pin.fingerprint()));
+    }
+    return without(
+            draft,
+            pinning.pins().stream().map(pin -> pin.source().id()).collect(Collectors.toSet()))
+        .withPins(next);
+  }
+
+  /** Writes the rows of the trees that {@link #repinned} made. */
+  void fill(Batch batch, Pinning pinning) {
+    for (Pin pin : pinning.pins()) {
+      var codec = new RowCodec(pin.source().layout());
+      TreeId tree = Objects.requireNonNull(pinned().get(pin.source().id())).rows();
+      pin.rows().forEach(row -> batch.write(tree, codec.key(row), null, row));
+      pin.own().forEach(change -> HiddenKeys.add(batch, this, change, writeRow(batch, change)));
+    }
+  }
+
+  /** Returns a number that changes with the writes to a table. */
+  public long digest(TableId table, StoreReader store) {
+    return 31 * store.tree(rows.placement(table).rows(), null).digest()
+        + store.tree(hidden(table), null).digest();
+  }
 
   static Overlay create(ForestDraft draft, Schema schema) {
     Map<TableId, TreeId> hidden = new HashMap<>();
     schema.tables().forEach(table -> hidden.put(table.id(), draft.root(HiddenKeys.LAYOUT)));
-    return new Overlay(Tables.create(draft, schema), hidden, null, Map.of());
+    return new Overlay(Tables.create(draft, schema), hidden, null, Map.of(), null);
   }
 
   Overlay shadow(ForestDraft draft, SchemaChange change, Rules rules) {
@@ -56,22 +104,23 @@ public record Overlay(
         }
       }
     }
-    return new Overlay(rows.shadow(draft, change), next, null, Map.of());
+    return new Overlay(rows.shadow(draft, change), next, null, Map.of(), null)
+        .withPins(Maps.filterKeys(pinned(), next::containsKey));
   }
 
   /** Returns this overlay with the shadows of its rows as roots. */
   Overlay promote(ForestDraft draft) {
-    return new Overlay(rows.promote(draft), hidden, noted, identities);
+    return new Overlay(rows.promote(draft), hidden, noted, identities, pins);
   }
 
   public Overlay withHidden(TableId table, TreeId keys) {
     Map<TableId, TreeId> next = new HashMap<>(hidden);
     next.put(table, keys);
-    return new Overlay(rows, next, noted, identities);
+    return new Overlay(rows, next, noted, identities, pins);
   }
 
   public Overlay withIdentities(@Nullable Map<TableId, RowIdentity> next) {
-    return new Overlay(rows, hidden, noted, next);
+    return new Overlay(rows, hidden, noted, next, pins);
   }
 
   /** Returns this overlay with none of the writes to some tables. */
@@ -84,7 +133,7 @@ public record Overlay(
         left = left.emptied(draft, table);
       }
     }
-    return new Overlay(left, next, noted, identities);
+    return new Overlay(left, next, noted, identities, pins);
   }
 
   /** Applies a change to the own rows, and returns whether one of them had its key. */
@@ -98,7 +147,7 @@ public record Overlay(
   }
 
   Overlay withNotesOf(Overlay earlier) {
-    return new Overlay(rows, hidden, earlier.noted, identities);
+    return new Overlay(rows, hidden, earlier.noted, identities, pins);
   }
 
   public TreeId hidden(TableId table) {
@@ -108,6 +157,7 @@ public record Overlay(
   public Set<TreeId> trees() {
     Set<TreeId> trees = rows.trees();
     trees.addAll(hidden.values());
+    pinned().values().forEach(pin -> trees.add(pin.rows()));
     return trees;
   }
 

@@ -165,7 +165,10 @@ public sealed interface MirrorCommand {
   record NoteHistory(DatabaseId branch, OwnWriteRequests.HistoryWrite write)
       implements MirrorCommand {}
 
-  /** Inserts a row into a branch's history of Flyway, if its rank is free. */
+  /**
+   * Inserts a row into a branch's history of Flyway, if its rank is free. Only logs of 0.5.0 hold
+   * it.
+   */
   @WireTag(0x7a1e13)
   record Relist(DatabaseId branch, long schemaVersion, Bytes row) implements MirrorCommand {}
 

@@ -105,4 +105,9 @@ record ProductionDatabase(ProductionTables tables, PendingSwitches pending, Kept
   public List<SwitchRequests.TableSize> sizes(Store store) {
     return tables.current().sizes(store);
   }
+
+  @Override
+  public long digest(TableId table, StoreReader store) {
+    return store.tree(tables.current().placement(table).rows(), null).digest();
+  }
 }

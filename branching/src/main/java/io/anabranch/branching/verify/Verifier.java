@@ -204,7 +204,10 @@ public final class Verifier {
     for (Table table : scene.mirror().schema().tables()) {
       TreeReader mirror = scene.snapshot().tree(scene.mirror().placement(table.id()).rows(), null);
       BaseTable base = branch.base().tables().get(table.id());
-      if (base != null && branch.hold() != null && rewind.isPresent()) {
+      if (base != null
+          && !branch.overlay().pinned().containsKey(table.id())
+          && branch.hold() != null
+          && rewind.isPresent()) {
         check.held(
             table,
             mirror,

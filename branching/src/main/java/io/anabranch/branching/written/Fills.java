@@ -53,15 +53,6 @@ record Fills(List<KeylessUpdate> updates) {
     return of(edits).map(KeylessUpdate::table).collect(toSet());
   }
 
-  /** Takes each column that the edits add or rewrite in these tables as filled. */
-  Fills withEvery(Set<TableId> tables, SchemaChange edits) {
-    return with(
-        tables.stream()
-            .map(table -> new KeylessUpdate(table, editedColumns(edits, table), null))
-            .toList(),
-        edits);
-  }
-
   Fills without(Predicate<TableId> tables) {
     return new Fills(updates.stream().filter(update -> !tables.test(update.table())).toList());
   }

@@ -66,17 +66,6 @@ public final class WriteRecords {
     return fills.with(updates, branch.anchor().edits()).equals(fills);
   }
 
-  /** Returns the updates that {@link #reportAsFills} assumes, and that are not stored. */
-  public List<KeylessUpdate> unnotedFills(DatabaseId id, Branch branch) {
-    Written known = of(id);
-    List<KeylessUpdate> all =
-        known
-            .fills()
-            .withEvery(known.order().unlisted().keySet(), branch.anchor().edits())
-            .updates();
-    return List.copyOf(all.subList(known.fills().updates().size(), all.size()));
-  }
-
   public void updates(Batch batch, DatabaseId id, Branch branch, List<KeylessUpdate> updates) {
     Written known = of(id);
     put(batch, id, known.order(), known.fills().with(updates, branch.anchor().edits()));
@@ -154,25 +143,10 @@ public final class WriteRecords {
     WRITTEN.at(id.value()).delete(batch);
   }
 
-  /**
-   * Reports for a catalog that may run 0.4.0, which refuses rows after the last DDL only if they
-   * filled a column. Any row may have.
-   */
-  public List<TableWrites> reportAsFills(
-      DatabaseId id, Branch branch, Predicate<TableId> committing) {
-    WriteOrder order = order(id, branch, committing);
-    return report(
-        branch,
-        order,
-        of(id).fills().withEvery(order.unlisted().keySet(), branch.anchor().edits()));
-  }
-
   /** Reports on each table that the branch wrote, but for a migration tool's own. */
   public List<TableWrites> report(DatabaseId id, Branch branch, Predicate<TableId> committing) {
-    return report(branch, order(id, branch, committing), of(id).fills());
-  }
-
-  private static List<TableWrites> report(Branch branch, WriteOrder order, Fills noted) {
+    WriteOrder order = order(id, branch, committing);
+    Fills noted = of(id).fills();
     Map<TableId, List<KeylessUpdate>> fills =
         noted.of(branch.anchor().edits()).collect(groupingBy(KeylessUpdate::table));
     List<TableWrites> report = new ArrayList<>();

@@ -64,6 +64,7 @@ public final class Approvals {
     review.historyTables().stream()
         .sorted()
         .forEach(table -> hasher.putUnencodedChars("history " + table + "\n"));
+    review.script().statements().forEach(change -> hasher.putUnencodedChars(change.sql() + "\n"));
     return hasher.hash().asLong() >>> (Long.SIZE - REVISION_BITS);
   }
 

@@ -7,25 +7,34 @@ import io.anabranch.api.Problem;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.history.Pinnings;
+import io.anabranch.catalog.history.ToolRows;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.BranchRequests.MirrorReport;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.HistoryRequests.Pinning;
 import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
+import io.anabranch.protocol.SwitchPlan;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +56,9 @@ final class BranchDriver {
   /** Why the last cut was of no use. */
   private String obstacle = "";
 
+  /** Production's tables of migration tools at the last cut. */
+  private ToolRows history = ToolRows.NONE;
+
   BranchDriver(Leader leader, CutMaker cuts, Task task) {
     this.leader = leader;
     this.term = leader.term();
@@ -60,7 +72,7 @@ final class BranchDriver {
    * Clients find the branch only once its start is recorded. Before that, this run or a later
    * leader's may start it anew, which would discard their writes.
    */
-  void create(Task.Create create) {
+  void create(Task.Create create, CutGuard guard) {
     if (term.state().branch(id).phase() == Branch.Phase.SEEDING) {
       if (create.at() == null) {
         start(create.paused(), null);
@@ -68,15 +80,63 @@ final class BranchDriver {
         startInPast(create.at());
       }
     }
+    if (term.state().findSwitch(task).isPresent()) {
+      new SwitchDriver(leader, guard, task).run(new FirstPinning(create));
+      return;
+    }
     if (term.state().branch(id).phase() == Branch.Phase.DROPPING) {
       leader.checkCancelled(task);
     }
+    open(create);
+    term.update(draft -> draft.end(task.done()));
+  }
+
+  private void open(Task.Create create) {
     if (create.at() != null) {
       tellLock(true);
     }
     shards.askAll(new BranchRequests.Open(id));
     shards.witnessEachOther(id);
-    term.update(draft -> draft.end(task.done()));
+  }
+
+  /** The switch that stops the feed of migration tools' tables, before any client comes. */
+  private final class FirstPinning implements SwitchDriver.Owner {
+    private final Task.Create create;
+
+    FirstPinning(Task.Create create) {
+      this.create = create;
+    }
+
+    @Override
+    public boolean clearToSwap(Supplier<SwitchDriver.Built> build) {
+      SwitchDriver.Built built = build.get();
+      if (built.misfitCount() > 0) {
+        throw new Stopped(
+            Refusals.rowsDoNotFit(
+                task.databaseName(), term.state().schema(id), SchemaChange.NONE, built));
+      }
+      return true;
+    }
+
+    @Override
+    public void committed() {
+      if (!term.state().isCancelled(task)) {
+        open(create);
+      }
+    }
+
+    @Override
+    public void cancelled(CatalogTerm catalog, Task owner, Failure failure) {
+      throw abandon(failure, "its history of migrations could not be set");
+    }
+
+    @Override
+    public void swapped(Draft draft, Switch change, SwitchReport report) {
+      Branch branch = draft.state().branch(id);
+      draft.put(
+          branch.with(branch.definition().rebased(Objects.requireNonNull(change.plan().anchor()))));
+      draft.end(task.done());
+    }
   }
 
   private void startInPast(Instant time) {
@@ -117,10 +177,26 @@ final class BranchDriver {
         }
         Failpoints.reach("catalog.branch.started");
         Branch.Phase phase = paused ? Branch.Phase.PAUSED : Branch.Phase.LIVE;
+        var courier = new HistoryCourier(leader);
+        Schema schema = past == null ? term.state().schema(id) : past.schema();
+        List<Pinning> pinnings =
+            courier.forStart(
+                past == null ? history : courier.ofPast(term.state(), id, schema), schema);
         term.update(draft -> {
           draft.put(draft.state().branch(id).with(phase));
           if (past != null) {
             past.record(draft);
+          }
+          if (Pinnings.changeAnything(pinnings)) {
+            var anchor = new SwitchPlan.Anchor(schema.version(), SchemaChange.NONE);
+            draft.put(
+                task,
+                new Switch(
+                        draft.nextOrder(),
+                        id,
+                        new SwitchPlan(schema.version(), SchemaChange.NONE, anchor),
+                        List.of())
+                    .pinning(pinnings));
           }
         });
         return;
@@ -256,6 +332,10 @@ final class BranchDriver {
   }
 
   private void takeProductionSchema() {
+    // A shard of another version is older than the catalog, which the branch's start finds out.
+    history =
+        new HistoryCourier(leader)
+            .ofProduction(term.state(), term.state().production().current(), Set.of());
     term.update(draft -> {
       Branch branch = draft.state().branch(id);
       var definition = Branch.Definition.unedited(draft.state().production().current().version());

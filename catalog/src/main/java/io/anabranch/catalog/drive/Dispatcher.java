@@ -190,7 +190,7 @@ public final class Dispatcher {
   private void runOnce(Task task) {
     try {
       switch (task.command()) {
-        case Task.Create create -> new BranchDriver(leader, cuts, task).create(create);
+        case Task.Create create -> new BranchDriver(leader, cuts, task).create(create, guard);
         case Task.Pause _ -> new BranchDriver(leader, cuts, task).pause();
         case Task.PauseBriefly _ -> new BranchDriver(leader, cuts, task).pauseBriefly();
         case Task.Resume _ -> new BranchDriver(leader, cuts, task).resume();
@@ -199,7 +199,7 @@ public final class Dispatcher {
         case Task.Drop _ -> new BranchDriver(leader, cuts, task).drop();
         case Task.RunDdl ddl -> new SchemaDriver(leader, guard, task).ddl(ddl);
         case Task.Rebase _ -> new SchemaDriver(leader, guard, task).rebase();
-        case Task.Relist _ -> new RankDriver(leader, task).run();
+        case Task.Relist _ -> term.update(draft -> draft.end(task.done()));
         case Task.Follow _ -> new SchemaDriver(leader, guard, task).follow();
         case Task.Adopt adopt -> new SchemaDriver(leader, guard, task).adopt(adopt);
         case Task.BuildAhead ahead ->

@@ -7,7 +7,6 @@ import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
-import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Switch;
@@ -158,10 +157,7 @@ final class HeadStartDriver {
     draft.put(heir, built);
     Merge.Proposal asked = merge.proposal();
     MergeDriver.start(
-        draft,
-        merge,
-        MergePlanner.proposal(state, branch, diff, asked.estimate(), asked.timing()),
-        MigrationHistory.apartFrom(state, merge, diff));
+        draft, merge, MergePlanner.proposal(state, branch, diff, asked.estimate(), asked.timing()));
     return true;
   }
 }

@@ -1,15 +1,17 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Problem;
+import io.anabranch.catalog.history.ToolRows;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
-import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.ProductionQueue;
+import io.anabranch.catalog.state.Review;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
@@ -17,11 +19,13 @@ import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.HistoryRequests.Cargo;
 import io.anabranch.protocol.SwitchPlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +40,15 @@ final class MergeDriver implements SwitchDriver.Owner {
   private final SwitchDriver driver;
   private final Task task;
   private final long mergeId;
+  private final HistoryCourier courier;
 
   /** When the build began, for as long as it has run without a break. */
   private @Nullable Long buildingSinceNanos;
 
   private boolean planned;
+
+  /** Production's tables of migration tools, as the merge leaves them. */
+  private ToolRows history = ToolRows.NONE;
 
   MergeDriver(Leader leader, CutGuard cuts, Task task, long mergeId) {
     this.leader = leader;
@@ -48,6 +56,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     this.driver = new SwitchDriver(leader, cuts, task);
     this.task = task;
     this.mergeId = mergeId;
+    this.courier = new HistoryCourier(leader);
   }
 
   void run() {
@@ -69,10 +78,15 @@ final class MergeDriver implements SwitchDriver.Owner {
     if (!mayPlan(state, SchemaChange.NONE)) {
       return;
     }
+    Review review = state.merge(mergeId).review();
+    courier.requireMergeable(state, branch(state), review.script().edits());
     MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch(state));
     SchemaChange change = plan.diff().forProduction();
     requireWithinLimits(leader, state, change);
-    List<DatabaseId> apart = MigrationHistory.apartFrom(state, state.merge(mergeId), plan.diff());
+    boolean switches = !change.isEmpty() || !review.script().edits().isEmpty();
+    if (!switches) {
+      history = courier.ofProduction(state, review.historyTables());
+    }
     long seed = leader.scheduler().random().nextLong();
     awaitTurn(change);
     buildingSinceNanos = leader.scheduler().nanos();
@@ -84,14 +98,16 @@ final class MergeDriver implements SwitchDriver.Owner {
           version == state.production().current().version()
               && branch(now).definition().equals(branch(state).definition());
       MergeResult diff = unchanged ? plan.diff() : now.diff(branch(now));
-      if (!mayPlan(now, change) || !gives(diff, change)) {
+      if (!mayPlan(now, change)
+          || !gives(diff, change)
+          || (!switches && !history.isOfVersion(version))) {
         return;
       }
       Merge merge = merge();
       Approvals.requireCovered(now, merge, diff);
-      SharedMigrations.requireMergeable(now, branch(now), diff, merge.review().histories());
-      start(draft, merge, plan.proposal(), apart);
-      if (change.isEmpty()) {
+
+      start(draft, merge, plan.proposal());
+      if (!switches) {
         complete(draft, diff, SwitchReport.NONE, version);
       } else {
         long id = draft.nextOrder();
@@ -109,13 +125,8 @@ final class MergeDriver implements SwitchDriver.Owner {
     leader.branchRoom().requireForProduction(state, change);
   }
 
-  static void start(Draft draft, Merge merge, Merge.Proposal proposal, List<DatabaseId> apart) {
-    MigrationHistory.noteApart(draft);
-    draft.put(
-        merge
-            .with(proposal)
-            .with(merge.migrations().withApart(apart))
-            .moved(State.BUILDING, merge.standing().postponeSwap()));
+  static void start(Draft draft, Merge merge, Merge.Proposal proposal) {
+    draft.put(merge.with(proposal).moved(State.BUILDING, merge.standing().postponeSwap()));
   }
 
   /** The wait also ends if the merge inherits the switch of its head start. */
@@ -194,6 +205,7 @@ final class MergeDriver implements SwitchDriver.Owner {
   @Override
   public void recheck(CatalogState state, Switch change) {
     Branch branch = branch(state);
+    courier.requireMergeable(state, branch, state.merge(mergeId).review().script().edits());
     MergeResult diff = state.diff(branch);
     if (!diff.isClean()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
@@ -203,8 +215,6 @@ final class MergeDriver implements SwitchDriver.Owner {
           Failure.refused(
               "production's schema changed during the merge, and with it the diff; request the merge again"));
     }
-    SharedMigrations.requireMergeable(
-        state, branch, diff, state.merge(mergeId).review().histories());
   }
 
   @Override
@@ -262,6 +272,24 @@ final class MergeDriver implements SwitchDriver.Owner {
   }
 
   @Override
+  public List<Cargo> cargo() {
+    return courier.forMerge(term.state(), mergeId, visibleChange());
+  }
+
+  @Override
+  public void committed() {
+    history =
+        courier.ofProduction(
+            term.state(),
+            visibleChange().applyTo(term.state().production().current()),
+            merge().review().historyTables());
+  }
+
+  private SchemaChange visibleChange() {
+    return StoredChanges.visible(term.state().switchOf(task).plan().change());
+  }
+
+  @Override
   public void swapped(Draft draft, Switch change, SwitchReport report) {
     MergeResult diff = draft.state().diff(branch(draft.state()));
     long onto = draft.state().production().current().version();
@@ -275,14 +303,29 @@ final class MergeDriver implements SwitchDriver.Owner {
     Branch branch = draft.state().branch(merge.branch());
     long version = draft.state().production().current().version();
     Merge merged = merge.merged(report, draft.now());
-    draft.put(merged.with(merge.migrations().withOutcome(onto, branch.definition().takenBack())));
+    draft.put(merged.with(merge.migrations().swapped(onto, draft.now())));
     draft.audit(
         task.user(), "merge.merged", branch.name(), "production's schema is at version " + version);
+    if (!merge.review().script().edits().isEmpty()) {
+      draft.audit(
+          task.user(),
+          "merge.recorded",
+          branch.name(),
+          merge.review().script().statements().stream()
+              .map(Diff.Change::sql)
+              .collect(Collectors.joining(";\n")));
+    }
     draft.end(task.done());
     if (branch.definition().baseVersion() != version || !branch.definition().edits().isEmpty()) {
       draft.put(
           new Task(
-              merge.adoptionId(), branch, task.user(), new Task.Adopt(version, diff.forBranch())));
+              merge.adoptionId(),
+              branch,
+              task.user(),
+              new Task.Adopt(
+                  version,
+                  diff.forBranch(),
+                  history.shards().isEmpty() ? null : history.shards())));
     }
   }
 

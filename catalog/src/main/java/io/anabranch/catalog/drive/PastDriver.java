@@ -13,6 +13,7 @@ import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
@@ -122,12 +123,7 @@ final class PastDriver {
     CatalogState state = leader.term().state();
     readChangesThrough(state.branch(task.database()).definition().baseVersion());
     var order =
-        new BranchRequests.Rewind(
-            task.database(),
-            cutId,
-            moment,
-            state.production().backTo(moment.schemaVersion(), since).at(moment.schemaVersion()),
-            Shards.POLL_MILLIS);
+        new BranchRequests.Rewind(task.database(), cutId, moment, schema(), Shards.POLL_MILLIS);
     while (true) {
       leader.checkCancelled(task);
       List<Rewinding> shards = leader.branches().askAll(order);
@@ -143,6 +139,16 @@ final class PastDriver {
           .board()
           .show(task, new ProgressBoard.Activity("undoing later writes, " + percent + "%"));
     }
+  }
+
+  /** Returns the schema of the moment. */
+  Schema schema() {
+    return leader
+        .term()
+        .state()
+        .production()
+        .backTo(moment.schemaVersion(), since)
+        .at(moment.schemaVersion());
   }
 
   /** Records that the branch has arrived. */

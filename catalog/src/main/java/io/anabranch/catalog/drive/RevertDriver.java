@@ -8,7 +8,6 @@ import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
-import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Switch;
@@ -16,7 +15,9 @@ import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.StoredChanges;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.HistoryRequests.Cargo;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
 import java.time.Duration;
@@ -142,12 +143,24 @@ final class RevertDriver implements SwitchDriver.Owner {
       SchemaChange planned = change.plan().change();
       SchemaChange definitions =
           RevertPlanner.definitionsBack(
-              task.databaseName(), window(state), state.production().current());
+              task.databaseName(),
+              RevertPlanner.sparing(window(state), table -> planned.find(table).isEmpty()),
+              state.production().current());
       if (!planned.withDefinitions(definitions).equals(planned)) {
         throw new Stopped(
             Failure.refused("production's schema changed during the revert; run it again"));
       }
     }
+  }
+
+  @Override
+  public List<Cargo> cargo() {
+    CatalogState state = term.state();
+    return command instanceof Task.RevertMerge revert
+            && state.merge(revert.mergeId()).state() != MergeStatus.State.REVERTED
+        ? new HistoryCourier(leader)
+            .forRevert(state, revert, StoredChanges.visible(state.switchOf(task).plan().change()))
+        : List.of();
   }
 
   private RevertWindow window(CatalogState state) {
@@ -200,17 +213,19 @@ final class RevertDriver implements SwitchDriver.Owner {
   @Override
   public void swapped(Draft draft, Switch change, SwitchReport report) {
     audit(draft);
-    if (command instanceof Task.RevertMerge) {
-      CatalogState state = draft.state();
-      draft.put(
-          MigrationHistory.reverting(
-              state, state.merge(command.mergeId()), change.plan().change()));
-    }
+
     Keeping.close(draft, command.mergeId(), task.user());
     Keeping.swapped(draft, change.plan().change());
     if (command instanceof Task.RevertMerge) {
       Merge merge = draft.state().merge(command.mergeId());
       draft.put(merge.reverted(report, draft.now()));
+      if (!merge.migrations().appliedEdits().isEmpty()) {
+        draft.audit(
+            task.user(),
+            "merge.unrecorded",
+            merge.branchName(),
+            String.join(", ", merge.review().script().tables()));
+      }
       draft.audit(
           task.user(),
           "merge.reverted",

@@ -1,10 +1,13 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.HistoryScript;
+import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.model.change.CommentChange;
@@ -25,6 +28,8 @@ import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.sql.edit.Fills;
@@ -36,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -49,11 +55,24 @@ public final class RevertPlanner {
     RevertWindow window = state.windows().get(revert.mergeId());
     if (window == null || !window.isOpen()) {
       throw new Stopped(
-          state.merge(revert.mergeId()).proposal().changes().isEmpty()
+          state.merge(revert.mergeId()).changes().isEmpty()
               ? Failure.refused(
                   "the merge of " + branch + " changed nothing, so there is nothing to revert")
               : tooLate(branch));
     }
+    Merge merge = state.merge(revert.mergeId());
+    Schema present = state.production().current();
+    // The first migration made the tool's tables, which later ones need too.
+    Set<String> named = state.namedHistories();
+    boolean shared = state.isHistoryCarriedAfter(merge);
+    window =
+        sparing(
+            window,
+            table ->
+                shared
+                    && (named.contains(present.table(table).name())
+                        || Set.of(TablePurpose.HISTORY, TablePurpose.BOOKKEEPING)
+                            .contains(TablePurpose.of(present.table(table)))));
     KeptMerge kept = window.kept();
     SchemaChange change;
     try {
@@ -69,11 +88,26 @@ public final class RevertPlanner {
     } catch (SqlException invalid) {
       throw new Stopped(Failure.of(invalid).as(Problem.Kind.BAD_REQUEST));
     }
-    Schema present = state.production().current();
+    // The attempt's cargo sees to the rows of these.
+    Set<String> carried =
+        merge.migrations().appliedEdits().stream()
+            .map(HistoryScript.Edit::table)
+            .collect(Collectors.toSet());
     return SwitchPlan.direct(
         present.version(),
         change.withDefinitions(definitionsBack(branch, window, present)),
-        revert.discardsNewData() ? Set.of() : kept.createdTables());
+        revert.discardsNewData()
+            ? Set.of()
+            : Set.copyOf(
+                Sets.filter(
+                    kept.createdTables(),
+                    table -> !carried.contains(present.table(table).name()))));
+  }
+
+  /** Returns a window whose revert leaves some of the tables that the merge created. */
+  static RevertWindow sparing(RevertWindow window, Predicate<TableId> spared) {
+    return window.with(
+        window.kept().without(Sets.filter(window.kept().createdTables(), spared::test)));
   }
 
   /** Returns whether a merge's chance lasts, though rows or later objects may block its revert. */

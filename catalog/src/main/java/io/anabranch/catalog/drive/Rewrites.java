@@ -10,6 +10,7 @@ import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Rewrite;
 import io.anabranch.merge.MergeResult;
@@ -29,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -74,11 +74,13 @@ public final class Rewrites {
     return repeats;
   }
 
-  /** Returns, by column, the merges for whose sake a diff leaves out a rewrite of the branch's. */
-  static Map<String, Merge> leftOut(CatalogState state, Branch branch, MergeResult diff) {
+  /**
+   * Throws if a diff leaves out a rewrite of the branch's because another's merge made the same.
+   * They are of different migrations, so it would run once for both.
+   */
+  static void requireNoneLeftOut(CatalogState state, Branch branch, MergeResult diff) {
     Set<Rewrite> kept = new HashSet<>();
     find(diff.forProduction()).forEach(found -> kept.addAll(steps(found)));
-    Map<String, Merge> merges = new TreeMap<>();
     for (Found found : find(branch.definition().edits())) {
       Set<Rewrite> gone = Sets.difference(steps(found), kept).immutableCopy();
       state.merges().sequencedValues().reversed().stream()
@@ -87,9 +89,19 @@ public final class Rewrites {
               merge.proposal().rewrites() != null
                   && !Collections.disjoint(gone, merge.proposal().rewrites()))
           .findFirst()
-          .ifPresent(merge -> merges.put(found.table().name() + "." + found.old().name(), merge));
+          .filter(merge -> !merge.branch().equals(branch.id()))
+          .ifPresent(merge -> {
+            throw new Stopped(
+                Failure.refused(
+                    "merge %d of branch %s rewrote %s.%s just as branch %s does, but their histories list different migrations, so it would run once for both. Run the migrations on a new branch, and if both rewrites are meant, request that with --repeat"
+                        .formatted(
+                            merge.id(),
+                            merge.branchName(),
+                            found.table().name(),
+                            found.old().name(),
+                            branch.name())));
+          });
     }
-    return merges;
   }
 
   private static Set<Rewrite> steps(Found found) {

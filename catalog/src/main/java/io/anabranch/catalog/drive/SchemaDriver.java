@@ -1,9 +1,14 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.collect.Sets;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.history.BranchHistory;
+import io.anabranch.catalog.history.Pinnings;
+import io.anabranch.catalog.history.ToolRows;
+import io.anabranch.catalog.history.ToolTable;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
@@ -11,7 +16,6 @@ import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
-import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
@@ -25,10 +29,11 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.HistoryRequests.Pinning;
 import io.anabranch.protocol.Misfit;
-import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
+import io.anabranch.protocol.OwnWriteRequests.TableWrites;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.query.bind.ViewDefinitions;
@@ -62,11 +67,18 @@ final class SchemaDriver implements SwitchDriver.Owner {
 
   private static final Duration RECHECK = Duration.ofMinutes(1);
 
+  /** How often a rebase starts anew because the branch has written to its history meanwhile. */
+  private static final int MOST_REPLANS = 10;
+
   private final Leader leader;
   private final CatalogTerm term;
   private final SwitchDriver driver;
   private final Task task;
   private final DatabaseId database;
+  private final HistoryCourier courier;
+
+  private Runnable planner = () -> {};
+  private int replans;
 
   SchemaDriver(Leader leader, CutGuard cuts, Task task) {
     this.leader = leader;
@@ -74,6 +86,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     this.driver = new SwitchDriver(leader, cuts, task);
     this.task = task;
     this.database = task.database();
+    this.courier = new HistoryCourier(leader);
   }
 
   void ddl(Task.RunDdl ddl) {
@@ -104,66 +117,87 @@ final class SchemaDriver implements SwitchDriver.Owner {
   }
 
   void rebase() {
-    run(() -> {
-      CatalogState state = term.state();
-      Map<String, OwnHistory> histories =
-          SharedMigrations.mayRefuse(state, state.branch(database))
-              ? Summary.histories(ownWrites())
-              : Map.of();
-      term.update(draft -> planRebase(draft, Set.of(), histories));
-    });
-  }
-
-  private List<Summary> ownWrites() {
-    CatalogState state = term.state();
-    return leader.branches().askAll(MigrationHistory.summarize(state, state.branch(database)));
+    run(() -> planRebase(term.state(), Set.of()));
   }
 
   void follow() {
     run(() -> {
-      List<Summary> shards = ownWrites();
-      Map<String, Long> ownRows = Summary.rowsByTable(shards);
-      term.update(draft -> {
-        var bystander = new Bystander(draft.state(), draft.state().branch(database));
-        if (!bystander.rewritten().isEmpty() && bystander.mayBeRebased(ownRows)) {
-          planRebase(draft, bystander.losingValues(), Summary.histories(shards));
-        } else {
-          draft.end(task.done());
-        }
-      });
+      Map<String, Long> ownRows =
+          Summary.rowsByTable(leader.branches().askAll(new Summarize(database)));
+      CatalogState state = term.state();
+      var bystander = new Bystander(state, state.branch(database));
+      if (!bystander.rewritten().isEmpty() && bystander.mayBeRebased(ownRows)) {
+        planRebase(state, bystander.losingValues());
+      } else {
+        term.update(draft -> draft.end(task.done()));
+      }
     });
   }
 
-  private void planRebase(Draft draft, Set<TableId> unwritten, Map<String, OwnHistory> histories) {
-    CatalogState state = draft.state();
+  /** Plans nothing if production or the branch's merge has moved on from the state. */
+  private void planRebase(CatalogState state, Set<TableId> unwritten) {
     Branch branch = state.branch(database);
     long version = state.production().current().version();
-    if (branch.definition().baseVersion() == version) {
-      draft.end(task.done());
-      RankDriver.enqueue(draft, branch);
-      return;
-    }
-    MergeResult diff = state.diff(branch);
-    if (!diff.isClean()) {
+    BranchHistory own = courier.beforeRebase(state, branch);
+    courier.requireMergeable(state, branch, own.edits());
+    boolean moves = branch.definition().baseVersion() != version;
+    MergeResult diff = moves ? state.diff(branch) : null;
+    if (diff != null && !diff.isClean()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
-    SharedMigrations.requireMergeable(state, branch, diff, histories);
-    var anchor = new SwitchPlan.Anchor(version, diff.forProduction());
+    var anchor =
+        new SwitchPlan.Anchor(
+            version, diff == null ? branch.definition().edits() : diff.forProduction());
+    SchemaChange change = diff == null ? SchemaChange.NONE : diff.forBranch();
+    List<Pinning> pinnings =
+        courier.forRebase(
+            state,
+            branch,
+            own,
+            courier.ofProduction(state, HistoryCourier.tablesOf(state, branch)),
+            change,
+            anchor);
+    if (!moves && !Pinnings.changeAnything(pinnings)) {
+      term.update(draft -> draft.end(task.done()));
+      return;
+    }
     leader.branchRoom().require(state, branch.definition(), anchor);
-    var plan =
-        SwitchPlan.rebase(branch.definition().version(), diff.forBranch(), anchor, unwritten);
-    draft.put(task, new Switch(draft.nextOrder(), database, plan, List.of()));
+    var plan = SwitchPlan.rebase(branch.definition().version(), change, anchor, unwritten);
+    term.update(draft -> {
+      CatalogState now = draft.state();
+      if (now.production().current().version() == version
+          && now.latestMerge(database)
+              .map(Merge::isUnderWay)
+              .equals(state.latestMerge(database).map(Merge::isUnderWay))) {
+        draft.put(task, new Switch(draft.nextOrder(), database, plan, List.of()).pinning(pinnings));
+      }
+    });
   }
 
   void reset(@Nullable List<String> tables) {
     run(() -> {
-      Branch.Definition now = term.state().branch(database).definition();
+      CatalogState state = term.state();
+      Branch branch = state.branch(database);
+      Branch.Definition now = branch.definition();
       var anchor = new SwitchPlan.Anchor(now.baseVersion(), now.edits());
+      List<Summary> shards = leader.branches().askAll(new Summarize(database));
+      Set<String> written = Summary.rowsByTable(shards).keySet();
+      Set<String> spared =
+          now.edits().isEmpty()
+              ? Set.of()
+              : Sets.intersection(written, historyOfEdits(state, branch, shards));
+      List<String> reset =
+          tables != null || spared.isEmpty()
+              ? tables
+              : state.schema(database).tables().stream()
+                  .map(Table::name)
+                  .filter(name -> !spared.contains(name))
+                  .toList();
       SwitchPlan plan =
-          tables == null
+          reset == null
               ? SwitchPlan.reset(now.version(), anchor)
-              : SwitchPlan.reset(now.version(), anchor, idsOf(tables));
-      noteHistory(table -> tables == null || tables.contains(table));
+              : SwitchPlan.reset(now.version(), anchor, idsOf(reset));
+      noteHistory(written.stream().filter(name -> reset == null || reset.contains(name)).toList());
       plan(plan, List.of());
     });
   }
@@ -184,16 +218,26 @@ final class SchemaDriver implements SwitchDriver.Owner {
     return ids;
   }
 
-  /** A reset keeps what a migration did to the schema, and discards its record, in any table. */
-  private void noteHistory(Predicate<String> isReset) {
-    List<String> tables =
-        Summary.rowsByTable(leader.branches().askAll(new Summarize(database))).keySet().stream()
-            .filter(isReset)
-            .toList();
-    if (!tables.isEmpty()) {
-      term.update(
-          draft -> MigrationHistory.discarding(draft, draft.state().branch(database), tables));
-    }
+  /** The edits stay, and so does what a tool wrote about them. */
+  private static Set<String> historyOfEdits(
+      CatalogState state, Branch branch, List<Summary> shards) {
+    Set<String> tables = new HashSet<>(HistoryCourier.tablesOf(state, branch));
+    shards.stream()
+        .flatMap(shard -> shard.writes().stream())
+        .map(TableWrites::name)
+        .filter(ToolTable::isRefilled)
+        .forEach(tables::remove);
+    return tables;
+  }
+
+  /** Any of the tables may be a history that only a request will name. */
+  private void noteHistory(List<String> tables) {
+    term.update(draft -> {
+      Branch branch = draft.state().branch(database);
+      if (!tables.isEmpty() && !branch.definition().edits().isEmpty()) {
+        draft.put(branch.with(branch.definition().withResetHistory(tables)));
+      }
+    });
   }
 
   void adopt(Task.Adopt merged) {
@@ -205,7 +249,22 @@ final class SchemaDriver implements SwitchDriver.Owner {
         throw new Stopped(
             Failure.refused("its edits cannot be brought to production's schema; create it anew"));
       }
-      plan(merged.change(), new SwitchPlan.Anchor(merged.productionVersion(), SchemaChange.NONE));
+      Branch branch = state.branch(database);
+      var anchor = new SwitchPlan.Anchor(merged.productionVersion(), SchemaChange.NONE);
+      List<Pinning> pinnings =
+          merged.history() == null
+              ? List.of()
+              : courier.forRebase(
+                  state,
+                  branch,
+                  courier.beforeRebase(state, branch),
+                  new ToolRows(merged.history()),
+                  merged.change(),
+                  anchor);
+      var plan = new SwitchPlan(branch.definition().version(), merged.change(), anchor);
+      term.update(draft ->
+          draft.put(
+              task, new Switch(draft.nextOrder(), database, plan, List.of()).pinning(pinnings)));
     });
   }
 
@@ -213,18 +272,23 @@ final class SchemaDriver implements SwitchDriver.Owner {
    * Plans the switch, unless an earlier run did, and drives it if there is anything to change. The
    * planner runs again for as long as it neither plans a switch nor ends the task.
    */
-  private void run(Runnable planner) {
+  private void run(Runnable plans) {
+    planner = plans;
     while (term.state().tasks().containsKey(task.id())) {
       if (term.state().findSwitch(task).isPresent()) {
         driver.run(this);
         continue;
       }
-      leader.checkCancelled(task);
-      try {
-        planner.run();
-      } catch (SqlException invalid) {
-        throw new Stopped(Failure.of(invalid));
-      }
+      tryPlanning(planner);
+    }
+  }
+
+  private void tryPlanning(Runnable plans) {
+    leader.checkCancelled(task);
+    try {
+      plans.run();
+    } catch (SqlException invalid) {
+      throw new Stopped(Failure.of(invalid));
     }
   }
 
@@ -333,18 +397,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     List<SqlNotice> notices = runAll(editor, ddl, parsed);
     SchemaChange change = editor.change();
     leader.schemaLimit().require(schema, change);
-    if (!database.equals(DatabaseId.PRODUCTION) && Boolean.TRUE.equals(ddl.migration())) {
-      CatalogState state = term.state();
-      MissedMigrations.requireNoneNeeded(
-          state,
-          state.branch(database),
-          change,
-          rebased -> {
-            SchemaEditor trial = editorOf(rebased, seed);
-            runAll(trial, ddl, parsed);
-            return trial.change();
-          });
-    }
+
     remember(editor.onceChecked());
     return ddl.loads() && database.equals(DatabaseId.PRODUCTION)
         ? new Edited(
@@ -432,10 +485,6 @@ final class SchemaDriver implements SwitchDriver.Owner {
         .map(SwitchRequests.TableSize::table);
   }
 
-  private void plan(SchemaChange change, SwitchPlan.Anchor anchor) {
-    plan(new SwitchPlan(term.state().schema(database).version(), change, anchor), List.of());
-  }
-
   private void plan(SwitchPlan plan, List<SqlNotice> notices) {
     term.update(draft -> draft.put(task, new Switch(draft.nextOrder(), database, plan, notices)));
   }
@@ -476,19 +525,22 @@ final class SchemaDriver implements SwitchDriver.Owner {
         && (task.command() instanceof Task.Rebase || task.command() instanceof Task.Adopt);
   }
 
+  /** If no new plan comes of it, the cancelled switch stays, and this is called again. */
   @Override
-  public void cancelled(Draft draft, Task owner, Failure failure) {
-    SwitchPlan.Anchor anchor = draft.state().switchOf(owner).plan().anchor();
-    if (!mayBeOvertaken(failure)
-        || anchor == null
-        || anchor.productionVersion() == draft.state().production().current().version()) {
-      draft.fail(owner, failure);
-      return;
-    }
-    try {
-      planRebase(draft, Set.of(), Map.of());
-    } catch (SqlException invalid) {
-      draft.fail(owner, Failure.of(invalid));
+  public void cancelled(CatalogTerm catalog, Task owner, Failure failure) {
+    CatalogState state = term.state();
+    Switch change = state.switchOf(owner);
+    SwitchPlan.Anchor anchor = change.plan().anchor();
+    if (mayBeOvertaken(failure)
+        && anchor != null
+        && anchor.productionVersion() != state.production().current().version()) {
+      tryPlanning(() -> planRebase(state, Set.of()));
+    } else if (change.pinnings() != null
+        && failure.state() == SqlState.SERIALIZATION_FAILURE
+        && replans++ < MOST_REPLANS) {
+      tryPlanning(planner);
+    } else {
+      term.update(draft -> draft.fail(owner, failure));
     }
   }
 
@@ -537,7 +589,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
       if (task.command() instanceof Task.Follow) {
         branch = noteFollowed(draft, branch);
       }
-      MigrationHistory.rebasing(draft, database);
+
       draft.put(branch.with(branch.definition().rebased(anchor)));
     }
     draft
@@ -555,7 +607,6 @@ final class SchemaDriver implements SwitchDriver.Owner {
     draft.end(task.done(fromVersion + 1, change.notices()));
     if (isRebase) {
       draft.followMissedRewrites(database);
-      RankDriver.enqueue(draft, draft.state().branch(database));
     }
   }
 
@@ -573,10 +624,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
   private void recordEdit(Draft draft, SwitchPlan.Anchor anchor) {
     Branch branch = draft.state().branch(database);
 
-    Set<String> takenBack = TakenBack.after(draft.state(), branch, anchor.edits());
-    draft.put(
-        branch.with(
-            branch.definition().edited(anchor.edits(), task.user()).withTakenBack(takenBack)));
+    draft.put(branch.with(branch.definition().edited(anchor.edits(), task.user())));
     var voided =
         Failure.refused(
             "the branch was edited after this merge was requested, which voids any approval; request it again");

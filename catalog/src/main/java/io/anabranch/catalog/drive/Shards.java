@@ -118,10 +118,14 @@ public final class Shards {
   }
 
   <R> List<Answer<R>> poll(Request<R> request, Duration patience) {
+    return pollEach(_ -> request, patience);
+  }
+
+  <R> List<Answer<R>> pollEach(IntFunction<Request<R>> request, Duration patience) {
     return IntStream.range(0, count())
         .mapToObj(shard ->
             router
-                .call(shard, request, patience)
+                .call(shard, request.apply(shard), patience)
                 .thenApply(Optional::of)
                 .exceptionally(_ -> Optional.empty())
                 .thenApply(value -> new Answer<>(shard, value, scheduler.nanos())))

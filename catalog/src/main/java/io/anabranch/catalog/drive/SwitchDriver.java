@@ -15,6 +15,7 @@ import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.HistoryRequests.Cargo;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
 import io.anabranch.protocol.SwitchRequests;
@@ -70,7 +71,8 @@ final class SwitchDriver {
     }
 
     /**
-     * Hears that the shadows are built, and that no moment for the swap has come in a long time.
+     * Hears that the shadows are built, and that no moment for the swap has come in a long time, or
+     * that a rule refuses its cargo.
      *
      * @throws Stopped unless it is parked from here on
      */
@@ -79,9 +81,22 @@ final class SwitchDriver {
     }
 
     /** Ends the task, or gives it another switch, once every shard has cancelled this one. */
-    default void cancelled(Draft draft, Task task, Failure failure) {
-      draft.fail(task, failure);
+    default void cancelled(CatalogTerm term, Task task, Failure failure) {
+      term.update(draft -> draft.fail(task, failure));
     }
+
+    /**
+     * Returns, by shard, the rows that must commit with the attempt that is about to open, if any.
+     * No other swap comes in between.
+     *
+     * @throws Stopped if production has come to contradict them
+     */
+    default List<Cargo> cargo() {
+      return List.of();
+    }
+
+    /** Runs once every shard has swapped, and before another switch can. It may run again. */
+    default void committed() {}
 
     /** Records the swap and ends the task, in the update that forgets the switch. */
     void swapped(Draft draft, Switch change, SwitchReport report);
@@ -154,8 +169,8 @@ final class SwitchDriver {
       }
     }
     cancelOnShards();
-    Failure cause = failure;
-    term.update(draft -> owner.cancelled(draft, task, cause));
+
+    owner.cancelled(term, task, failure);
   }
 
   private void swap(Owner owner) {
@@ -304,7 +319,10 @@ final class SwitchDriver {
         });
     try {
       List<Progress> reports =
-          shards.askAll(new SwitchRequests.Begin(database, change.id(), change.plan()));
+          change.pinnings() == null
+              ? shards.askAll(new SwitchRequests.Begin(database, change.id(), change.plan()))
+              : shards.askEach(
+                  shard -> new SwitchRequests.Begin(database, change.id(), change.planOf(shard)));
       Failpoints.reach("catalog.switch.begun");
       return reports;
     } catch (SqlException refusal) {
@@ -333,6 +351,7 @@ final class SwitchDriver {
 
   private Outcome attempt(Owner owner) {
     leader.checkCancelled(task);
+    List<Cargo> cargo = owner.cargo();
     Switch change =
         database.equals(DatabaseId.PRODUCTION)
             ? cuts.openAttempt(this::openAttempt)
@@ -343,8 +362,14 @@ final class SwitchDriver {
             ? term.state().production().current().version()
             : change.plan().fromVersion();
     List<Shards.Answer<Progress>> votes =
-        shards.poll(
-            new SwitchRequests.Arm(database, change.id(), change.openAttempt(), version),
+        shards.pollEach(
+            shard ->
+                new SwitchRequests.Arm(
+                    database,
+                    change.id(),
+                    change.openAttempt(),
+                    version,
+                    cargo.isEmpty() ? null : cargo.get(shard)),
             ARM_PATIENCE);
     Failpoints.reach("catalog.switch.armed");
     Optional<Integer> against =
@@ -356,7 +381,20 @@ final class SwitchDriver {
         conclude(
             against.isEmpty() && !term.state().isCancelled(task) ? Outcome.COMMIT : Outcome.ABORT,
             owner);
-    if (outcome == Outcome.ABORT) {
+    Optional<String> broken =
+        votes.stream()
+            .flatMap(vote -> vote.value().stream())
+            .filter(SwitchDriver::isReady)
+            .map(Progress::failure)
+            .filter(Objects::nonNull)
+            .findFirst();
+    if (outcome == Outcome.ABORT && broken.isPresent()) {
+      owner.starved(
+          Failure.refused(
+              "production's rows do not allow the change to the history of migrations: "
+                  + broken.get()),
+          leader.board().of(task.id()).report());
+    } else if (outcome == Outcome.ABORT) {
       missed(
           owner,
           against.map(shard -> "shard " + shard).orElse("a shard")
@@ -389,6 +427,7 @@ final class SwitchDriver {
     SwitchReport report = show(finished);
     if (outcome == Outcome.COMMIT) {
       shards.witnessEachOther(database);
+      owner.committed();
     }
     Failpoints.reach("catalog.switch.finished");
     term.update(draft -> {

@@ -85,9 +85,10 @@ public final class ApiService {
           new BackupCommands(
               leader, new BackupDuty(leader, savedLogs), new RestoreDriver(leader, admin));
       backups.addTo(routes);
-      var recordings = new RecordingCommands(leader);
-      routes.add(Endpoint.RECORDINGS, REVIEWERS, (_, name, _) -> recordings.show(name));
-      routes.add(Endpoint.RECORDED, DEVELOPERS, recordings::recorded);
+      routes.add(
+          Endpoint.RECORDINGS,
+          REVIEWERS,
+          (_, name, _) -> new MergeReports(leader).recordings(name));
       routes.add(
           Endpoint.BACKFILL,
           Set.of(Role.APPLICATION),

@@ -9,7 +9,6 @@ import io.anabranch.api.Role;
 import io.anabranch.catalog.drive.Forecast;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.ProgressBoard;
-import io.anabranch.catalog.drive.RankDriver;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.state.Act;
 import io.anabranch.catalog.state.Branch;
@@ -24,7 +23,6 @@ import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -158,7 +156,7 @@ final class BranchCommands {
           draft.put(branch.withLock(locked ? new Act(caller.name(), draft.now()) : null));
           Guards.enqueue(
               draft, new Task(caller.taskId(), branch, caller.name(), new Task.SetLock(locked)));
-          RankDriver.enqueue(draft, draft.state().branch(branch.id()));
+
           draft.followMissedRewrites(branch.id());
         });
   }
@@ -208,18 +206,8 @@ final class BranchCommands {
   Operation follow(String id) {
     return view(
         term.awaitUntil(
-            state -> !state.tasks().containsKey(id) && !awaitsHistory(state, id),
-            Duration.ofMillis(Shards.POLL_MILLIS)),
+            state -> !state.tasks().containsKey(id), Duration.ofMillis(Shards.POLL_MILLIS)),
         id);
-  }
-
-  /** A rebase is not over for its caller until the branch's history goes with its schema. */
-  private static boolean awaitsHistory(CatalogState state, String id) {
-    return Optional.ofNullable(state.results().get(id))
-        .filter(result -> result.failure() == null)
-        .flatMap(result -> state.findBranch(result.databaseName()))
-        .filter(branch -> RankDriver.isRunning(state, branch.id()))
-        .isPresent();
   }
 
   private Operation queue(
@@ -282,7 +270,7 @@ final class BranchCommands {
     return new Operation(
         id,
         result.databaseName(),
-        !awaitsHistory(state, id),
+        true,
         "ended",
         0,
         0,

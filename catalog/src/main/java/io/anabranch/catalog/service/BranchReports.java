@@ -340,8 +340,7 @@ final class BranchReports {
         state ->
             state.queue(branch.id()).stream()
                 .map(Task::command)
-                .noneMatch(
-                    command -> command instanceof Task.Follow || command instanceof Task.Relist);
+                .noneMatch(Task.Follow.class::isInstance);
     return ended.test(term.awaitUntil(ended, Duration.ofMillis(Shards.POLL_MILLIS)));
   }
 

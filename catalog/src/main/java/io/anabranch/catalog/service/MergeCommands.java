@@ -16,6 +16,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.HistoryScript;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.catalog.state.Scope;
@@ -87,8 +88,9 @@ final class MergeCommands {
       throw new ApiException(Kind.UNAVAILABLE, "branch " + name + " is switching its schema");
     }
     try {
+      HistoryScript script = reviewer.history(state, branch, historyTables);
       MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch);
-      Review review = reviewer.review(state, branch, plan.diff(), waived, historyTables);
+      Review review = reviewer.review(state, branch, plan.diff(), waived, historyTables, script);
       return open(
           caller,
           branch,
@@ -345,7 +347,8 @@ final class MergeCommands {
   }
 
   /**
-   * Keeps the rows as they are when the merge is applied, since a tool may write its history late.
+   * Looks at the branch once more when the merge is applied, since a tool may write its history
+   * late.
    */
   private void refreshReview(String name) {
     CatalogState state = term.state();
@@ -354,6 +357,7 @@ final class MergeCommands {
         .latestMerge(branch.id())
         .filter(merge -> merge.state() == State.APPROVED)
         .ifPresent(merge -> {
+          reviewer.requireSameHistory(state, branch, merge.review());
           Merge refreshed = merge.with(reviewer.refresh(state, branch, merge.review()));
           if (!merge.review().hasVerdict()
               && !merge.review().waived().contains(Waiver.WITHOUT_ROWS)

@@ -1,25 +1,30 @@
 package io.anabranch.catalog.service;
 
+import com.google.common.collect.Lists;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Problem;
+import io.anabranch.api.Recordings;
 import io.anabranch.base.MigrationTables;
 import io.anabranch.catalog.drive.Approvals;
 import io.anabranch.catalog.drive.Forecast;
+import io.anabranch.catalog.drive.HistoryCourier;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
 import io.anabranch.catalog.drive.ProgressBoard;
 import io.anabranch.catalog.drive.Refusals;
 import io.anabranch.catalog.drive.RevertPlanner;
 import io.anabranch.catalog.drive.Shards;
+import io.anabranch.catalog.history.ToolTable;
 import io.anabranch.catalog.state.Act;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.HistoryScript;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.RevertWindow;
@@ -42,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,19 +80,22 @@ final class MergeReports {
             .distinct()
             .map(id -> sideBySide(id, sides))
             .toList();
+    var reviewer = new Reviewer(leader);
+    Review requested =
+        state
+            .latestMerge(branch.id())
+            .filter(Merge::isOpen)
+            .map(Merge::review)
+            .orElse(Review.UNANSWERED);
     Review review =
-        new Reviewer(leader)
-            .withWrites(
-                state,
-                branch,
-                state
-                    .latestMerge(branch.id())
-                    .filter(Merge::isOpen)
-                    .map(Merge::review)
-                    .orElse(Review.UNANSWERED));
+        reviewer.withWrites(state, branch, reviewer.withHistory(state, branch, requested));
     return new Diff(
-        MergePlanner.changesOf(diff),
-        Refusals.conflictsOf(diff),
+        Stream.concat(MergePlanner.changesOf(diff).stream(), review.script().statements().stream())
+            .toList(),
+        Stream.concat(
+                reviewer.conflicts(state, branch, review).stream(),
+                Refusals.conflictsOf(diff).stream())
+            .toList(),
         Stream.concat(Approvals.warnings(state, branch, diff).stream(), review.warnings().stream())
             .toList(),
         tables,
@@ -128,6 +137,30 @@ final class MergeReports {
         sql.get(0),
         sql.get(1),
         sql.get(2));
+  }
+
+  /** Says what a branch's last merge gave production's history, and what none has. */
+  Recordings recordings(String name) {
+    CatalogState state = term.state();
+    Branch branch = Guards.startedBranch(state, name);
+    Merge merged =
+        state.mergesOf(branch.id()).reversed().stream()
+            .filter(merge -> merge.state() == State.MERGED)
+            .findFirst()
+            .orElse(null);
+    if (!HistoryCourier.isInUse() && (merged == null || merged.migrations().recordedAt() == null)) {
+      new Reviewer(leader).history(state, branch, Set.of());
+    }
+    Set<String> tables = HistoryCourier.tablesOf(state, branch);
+    HistoryScript own = HistoryCourier.ofBranch(leader.branches(), state, branch, tables).script();
+    return new Recordings(
+        tables.stream().filter(table -> !ToolTable.isRefilled(table)).toList(),
+        merged == null
+            ? List.of()
+            : Lists.transform(merged.review().script().statements(), Diff.Change::sql),
+        HistoryCourier.isInProduction(leader.production(), state, own)
+            ? List.of()
+            : Lists.transform(own.statements(), Diff.Change::sql));
   }
 
   MergeStatus status(long mergeId) {
@@ -224,10 +257,12 @@ final class MergeReports {
                   userOf(signed.applied()),
                   signed.requested().time().toString(),
                   ended == null ? null : ended.toString(),
-                  merge.proposal().changes(),
+                  merge.changes(),
                   revertibleUntil(state, merge),
                   migrationTables(merge),
-                  merge.migrations().recordedAt() != null,
+                  merge.migrations().recordedAt() != null
+                      && (merge.state() != State.REVERTED
+                          || merge.review().script().edits().isEmpty()),
                   conflicts(state, merge),
                   Optional.ofNullable(state.branches().get(merge.branch()))
                       .map(branch -> branch.created().user())
@@ -278,7 +313,7 @@ final class MergeReports {
         isSettled(state, merge),
         merge.signatures().requested().user(),
         userOf(merge.signatures().approved()),
-        merge.proposal().changes(),
+        merge.changes(),
         warnings(state, merge),
         merge.proposal().estimate(),
         waitingFor(state, merge),
@@ -318,6 +353,9 @@ final class MergeReports {
   }
 
   private static List<String> migrationTables(Merge merge) {
+    if (!merge.review().leavesHistoryBehind()) {
+      return merge.review().script().tables();
+    }
     Review.Rows rows = Objects.requireNonNullElse(merge.review().rows(), Review.Rows.NONE);
     return Stream.concat(
             rows.own().stream().map(MergeStatus.OwnRows::table),
@@ -352,7 +390,7 @@ final class MergeReports {
           .filter(MigrationTables::isKnown)
           .forEach(table ->
               warnings.add(
-                  "A reset discarded the branch's migration history in %s, so it cannot be recorded, and the migrations would run again. Run them on a new branch, or mark them as run on this one."
+                  "A reset discarded the branch's migration history in %s, so the merge does not carry it, and the migrations would run again. Run them on a new branch, or mark them as run on this one."
                       .formatted(table)));
       if (rows.misfitCount() > 0 && merge.isUnderReview()) {
         warnings.add(
@@ -366,7 +404,7 @@ final class MergeReports {
           MergeStatus.NOT_ADOPTED
               + " ("
               + adoption.failure().withPlainText().message()
-              + "); record its migrations, fix or reset its rows, then rebase it");
+              + "); fix or reset its rows, then rebase it");
     }
     return warnings;
   }

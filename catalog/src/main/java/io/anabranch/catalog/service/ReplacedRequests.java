@@ -16,7 +16,7 @@ final class ReplacedRequests {
           "this request of %1$s has replaced one with another diff. It is now:\n%2$s\nIf that is what you reviewed, run: anabranch merge approve %1$s --revision %3$d"
               .formatted(
                   merge.branchName(),
-                  merge.proposal().changes().stream()
+                  merge.changes().stream()
                       .map(change -> change.sql() + ";")
                       .collect(Collectors.joining("\n")),
                   Approvals.revision(merge)));
@@ -38,7 +38,7 @@ final class ReplacedRequests {
             .takeWhile(earlier -> earlier.signatures().applied() == null)
             .filter(earlier -> !earlier.proposal().equals(Merge.Proposal.NONE))
             .anyMatch(earlier ->
-                !earlier.proposal().changes().equals(merge.proposal().changes())
+                !earlier.changes().equals(merge.changes())
                     || !earlier.review().waived().containsAll(merge.review().waived())
                     || !earlier
                         .review()

@@ -66,7 +66,7 @@ final class RevertCommands {
     CatalogState state = draft.state();
     RevertWindow window = state.windows().get(merge.id());
     if (window == null || !window.isOpen() || state.isClosing(window)) {
-      if (length.isPositive() && !merge.proposal().changes().isEmpty()) {
+      if (length.isPositive() && !merge.changes().isEmpty()) {
         throw Guards.refused(
             "branch %s has been merged, and it is too late to keep that merge for a revert"
                 .formatted(merge.branchName()));
@@ -158,7 +158,7 @@ final class RevertCommands {
           : Guards.refused("branch " + name + " has not been merged");
     }
     return swapped.stream()
-        .filter(merge -> !merge.proposal().changes().isEmpty())
+        .filter(merge -> !merge.changes().isEmpty())
         .findFirst()
         .orElse(swapped.getFirst());
   }

@@ -1,20 +1,21 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Waiver;
-import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.drive.HistoryCourier;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Rewrites;
 import io.anabranch.catalog.drive.Shards;
-import io.anabranch.catalog.drive.SharedMigrations;
 import io.anabranch.catalog.drive.Stopped;
+import io.anabranch.catalog.history.ToolTable;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.HistoryScript;
 import io.anabranch.catalog.state.LeftRows;
-import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
@@ -23,7 +24,6 @@ import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
-import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.ShardRequests;
@@ -60,20 +60,23 @@ final class Reviewer {
       Branch branch,
       MergeResult diff,
       Set<Waiver> waived,
-      Set<String> historyTables) {
+      Set<String> historyTables,
+      HistoryScript script) {
     SchemaChange change = diff.forProduction();
     if (readsRows(change)) {
       catchUp(branch);
     }
     var unanswered =
         new Review(
-            waived,
-            Rewrites.repeated(state, diff),
-            null,
-            null,
-            historyTables.isEmpty() ? null : historyTables,
-            null);
-    Function<Shards, Review> asking = shards -> requested(state, branch, diff, unanswered, shards);
+                waived,
+                Rewrites.repeated(state, diff),
+                null,
+                null,
+                historyTables.isEmpty() ? null : historyTables,
+                null,
+                null)
+            .with(script);
+    Function<Shards, Review> asking = shards -> judged(state, branch, unanswered, shards, change);
     Review review =
         waived.contains(Waiver.WITHOUT_ROWS)
             ? ifAnswered(asking).orElse(unanswered)
@@ -87,15 +90,19 @@ final class Reviewer {
       lines.addAll(reasons(review.left()));
       lines.add(waysOut(branch, review));
     }
+    List<String> lost = lostHistories(state, branch, review);
+    if (!lost.isEmpty() && !waived.contains(Waiver.WITHOUT_ROWS)) {
+      needed.add(Waiver.WITHOUT_ROWS);
+      lines.add(
+          "a reset discarded the history of migrations in %s, and kept the edits; run it on a new branch, or mark the migrations as run on this one"
+              .formatted(String.join(", ", lost)));
+    }
     if (!review.repeats().isEmpty() && !waived.contains(Waiver.REPEAT)) {
       needed.add(Waiver.REPEAT);
       lines.add("branch " + branch.name() + " seems to run a migration a second time");
       lines.addAll(review.repeats());
       lines.add(
-          "If a migration tool ran it again, production lacks its history: see anabranch"
-              + " record-migrations --help. To rewrite the values again: anabranch merge request "
-              + branch.name()
-              + " --repeat");
+          "To rewrite the values again: anabranch merge request " + branch.name() + " --repeat");
     }
     if (!needed.isEmpty()) {
       throw new Stopped(Failure.refusedUnless(needed, String.join("\n", lines)));
@@ -104,13 +111,11 @@ final class Reviewer {
   }
 
   private static String waysOut(Branch branch, Review review) {
-    // A reset would discard the record of the migration together with its rows.
+    // After a reset, the history would still list the migration of these rows.
     boolean hasHistory =
         review.left().stream().anyMatch(rows -> !rows.marks().isEmpty())
             || !review.historyTables().isEmpty()
-            || Objects.requireNonNull(review.rows()).own().stream()
-                .map(MergeStatus.OwnRows::table)
-                .anyMatch(MigrationTables::isKnown);
+            || !review.script().edits().isEmpty();
     return "On a new branch, run the migration through anabranch url BRANCH --migration, where an UPDATE of each row from its own columns merges."
         + " Make other changes of rows on production, with anabranch backfill"
         + (hasHistory
@@ -122,58 +127,92 @@ final class Reviewer {
         + " --without-rows";
   }
 
-  private static Review requested(
-      CatalogState state, Branch branch, MergeResult diff, Review review, Shards shards) {
-    Summarize request = MigrationHistory.summarize(state, branch, review);
-    List<Summary> summaries = shards.askAll(request);
-    Map<String, OwnHistory> histories = Summary.histories(summaries);
-    SharedMigrations.requireMergeable(state, branch, diff, histories);
-    return judged(
-        state,
-        branch,
-        request.histories() == null ? review : review.withHistories(histories),
-        summaries,
-        misfits(shards, branch, diff.forProduction()));
+  /**
+   * Returns the history that a request is to carry, or throws {@link Stopped}. No waiver lets a
+   * merge do without it, so a branch that has a tool's table must answer.
+   */
+  HistoryScript history(CatalogState state, Branch branch, Set<String> named) {
+    HistoryScript script = scriptNow(state, branch, named, leader.branches());
+    new HistoryCourier(leader).requireMergeable(state, branch, script.edits());
+    return script;
+  }
+
+  private static HistoryScript scriptNow(
+      CatalogState state, Branch branch, Set<String> named, Shards shards) {
+    Set<String> tables = HistoryCourier.tablesOf(state, branch, named);
+    if (!HistoryCourier.isInUse()
+        && !tables.isEmpty()
+        && Summary.rowsByTable(shards.askAll(new Summarize(branch.id()))).keySet().stream()
+            .anyMatch(table -> tables.contains(table) && !ToolTable.isRefilled(table))) {
+      throw new Stopped(
+          Failure.refused(
+              "branch %s has a history of migrations, which no merge can carry yet; run: anabranch upgrade finish"
+                  .formatted(branch.name())));
+    }
+    return HistoryCourier.scriptOf(HistoryCourier.ofBranch(shards, state, branch, tables));
+  }
+
+  /** Throws if the branch answers promptly, and lists other migrations than were reviewed. */
+  void requireSameHistory(CatalogState state, Branch branch, Review review) {
+    HistoryScript now =
+        ifAnswered(shards -> scriptNow(state, branch, review.historyTables(), shards))
+            .orElse(review.script());
+    if (!now.listsLike(review.script()) || review.leavesHistoryBehind()) {
+      throw Guards.refused(
+          ("the history of migrations on branch %1$s is not the one that its request showed."
+                  + " If tests changed it, keep them from that table, and run the migrations on a new branch."
+                  + " Otherwise run: anabranch merge request %1$s")
+              .formatted(branch.name()));
+    }
   }
 
   /**
-   * Returns the review with the branch's rows as they are now, if its shards answer promptly. It
-   * throws if the branch no longer has the history that goes with the merge.
+   * Returns the review with the history that a request would show now, if the shards answer
+   * promptly.
    */
-  Review refresh(CatalogState state, Branch branch, Review review) {
-    SchemaChange change = state.diff(branch).forProduction();
-    return ifAnswered(
-            shards -> {
-              List<Summary> summaries =
-                  shards.askAll(MigrationHistory.summarize(state, branch, review));
-              requireHistory(branch, review, Summary.histories(summaries));
-              return judged(state, branch, review, summaries, misfits(shards, branch, change));
-            })
+  Review withHistory(CatalogState state, Branch branch, Review review) {
+    boolean requested = review.hasVerdict() || !review.script().edits().isEmpty();
+    return ifAnswered(shards ->
+            HistoryCourier.ofBranch(shards, state, branch, HistoryCourier.tablesOf(state, branch))
+                .script())
+        .filter(now -> !requested || !now.listsLike(review.script()))
+        .map(review::with)
         .orElse(review);
   }
 
-  private static void requireHistory(Branch branch, Review review, Map<String, OwnHistory> now) {
-    Set<String> erased = review.erasedHistories(now);
-    // A reset is meant, and the merge warns of it.
-    erased.removeIf(table ->
-        !now.containsKey(table) && branch.definition().historyThatWasReset().contains(table));
-    if (!erased.isEmpty() && !branch.definition().edits().isEmpty()) {
-      throw Guards.refused(
-          ("rows of %2$s were deleted or replaced on branch %1$s after its request, so production would get a wrong history of migrations."
-                  + " If tests did that, keep them from that table, and run the migrations on a new branch."
-                  + " If the migration tool did, run: anabranch merge request %1$s")
-              .formatted(branch.name(), String.join(", ", erased)));
+  /** Returns the conflicts of a review's history, if production answers promptly. */
+  List<Diff.Conflict> conflicts(CatalogState state, Branch branch, Review review) {
+    try {
+      return HistoryCourier.conflicts(
+          leader.production().withPatience(BRIEF), state, branch, review.script().edits());
+    } catch (CallException _) {
+      return List.of();
     }
+  }
+
+  private static List<String> lostHistories(CatalogState state, Branch branch, Review review) {
+    Set<String> tables = HistoryCourier.tablesOf(state, branch, review.historyTables());
+    return Objects.requireNonNullElse(review.rows(), Review.Rows.NONE)
+        .tablesWithLostHistory()
+        .stream()
+        .filter(table -> tables.contains(table) && !ToolTable.isRefilled(table))
+        .toList();
+  }
+
+  /** Returns the review with the branch's rows as they are now, if its shards answer promptly. */
+  Review refresh(CatalogState state, Branch branch, Review review) {
+    SchemaChange change = state.diff(branch).forProduction();
+    return ifAnswered(shards -> judged(state, branch, review, shards, change)).orElse(review);
   }
 
   /** Returns the review with the rows that are written by now, if the shards answer promptly. */
   Review withWrites(CatalogState state, Branch branch, Review review) {
-    Summarize request = MigrationHistory.summarize(state, branch, review);
-    return ifAnswered(shards -> judged(state, branch, review, shards.askAll(request), List.of()))
+
+    return ifAnswered(shards -> judged(state, branch, review, shards, SchemaChange.NONE))
         .orElse(review);
   }
 
-  private Optional<Review> ifAnswered(Function<Shards, Review> asking) {
+  private <T> Optional<T> ifAnswered(Function<Shards, T> asking) {
     try {
       return Optional.of(asking.apply(leader.branches().withPatience(BRIEF)));
     } catch (CallException _) {
@@ -221,14 +260,13 @@ final class Reviewer {
   }
 
   private static Review judged(
-      CatalogState state,
-      Branch branch,
-      Review review,
-      List<Summary> summaries,
-      List<Misfit.Listing> misfits) {
+      CatalogState state, Branch branch, Review review, Shards shards, SchemaChange change) {
+    List<Summary> summaries = shards.askAll(new Summarize(branch.id()));
+    List<Misfit.Listing> misfits = misfits(shards, branch, change);
     Map<String, Long> own = Summary.rowsByTable(summaries);
     List<String> lostHistory = new ArrayList<>(branch.definition().historyThatWasReset());
     lostHistory.removeAll(own.keySet());
+    review.script().tables().forEach(own::remove);
     List<LeftRows> left = new RowGuard(state, branch, summaries).leftByMerging(review);
     return review.with(
         new Review.Rows(

@@ -2,30 +2,22 @@ package io.anabranch.catalog.service;
 
 import com.google.common.collect.Sets;
 import io.anabranch.api.MergeStatus.State;
-import io.anabranch.api.Recordings;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.LeftRows;
 import io.anabranch.catalog.state.Merge;
-import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.Redaction;
 import io.anabranch.catalog.state.Review;
-import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
-import io.anabranch.model.schema.TablePurpose;
-import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.OwnWriteRequests.TableWrites;
 import io.anabranch.protocol.OwnWriteRequests.Timing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -43,14 +35,11 @@ final class RowGuard {
   private final List<Merge> merges;
 
   private final Collection<TableWrites> tables;
-  private final Map<String, Long> ownRows;
-  private final Map<String, OwnHistory> histories;
 
   RowGuard(CatalogState state, Branch branch, List<Summary> shards) {
     this.state = state;
-    histories = Summary.histories(shards);
-    ownRows = Summary.rowsByTable(shards);
-    merges = MigrationHistory.mergesOf(state, branch.id());
+
+    merges = state.mergesOf(branch.id());
     tables =
         shards.stream()
             .flatMap(shard -> shard.writes().stream())
@@ -62,10 +51,8 @@ final class RowGuard {
   /** Returns the rows that count against a merge. A review with no verdict is of a new request. */
   List<LeftRows> leftByMerging(Review review) {
     Set<Long> merged = mergedMarks();
-    Set<String> named = review.historyTables();
-    // The shards do not know which rows came before a write to a history of another name.
-    boolean allCount =
-        !review.hasVerdict() || named.stream().anyMatch(table -> grewSince(review, table));
+    Set<String> named = Sets.union(review.historyTables(), state.namedHistories());
+    boolean allCount = !review.hasVerdict();
     Set<TableId> atRequest = review.leftTables();
     boolean unordered =
         tables.stream()
@@ -83,75 +70,6 @@ final class RowGuard {
       }
     }
     return left;
-  }
-
-  /**
-   * Returns the rows that production lacks of the migrations that the branch has yet to record:
-   * those that a merge left behind, and those of migrations that no merge has seen.
-   */
-  List<Recordings.LeftBehind> leftByRecording() {
-    List<LeftRows> left = new ArrayList<>();
-    unrecorded().forEach(review -> left.addAll(review.left()));
-    Set<Long> merged = mergedMarks();
-    for (TableWrites table : tables) {
-      beforeHistory(table, merged).ifPresent(cause -> left.add(describe(table, cause)));
-    }
-    return left.stream()
-        .map(rows -> new Recordings.LeftBehind(rows.name(), rows.reason()))
-        .distinct()
-        .limit(MOST_TABLES)
-        .toList();
-  }
-
-  /**
-   * Returns the groups of tables that were written side by side, and of which no request has judged
-   * any as a history. If one proves to be a history, it may list the rows of the others.
-   */
-  List<Set<String>> unordered() {
-    Set<String> ofTools =
-        state.production().current().tables().stream()
-            .filter(table -> TablePurpose.of(table) != TablePurpose.DATA)
-            .map(Table::name)
-            .collect(Collectors.toSet());
-    List<Set<String>> groups = new ArrayList<>();
-    for (Review review : unrecorded()) {
-      Review.Rows rows = Objects.requireNonNullElse(review.rows(), Review.Rows.NONE);
-      Set<String> written = new TreeSet<>(rows.tablesWithLostHistory());
-      rows.own().forEach(own -> written.add(own.table()));
-      written.removeAll(ofTools);
-      written.removeAll(review.historyTables());
-      groups.add(written);
-    }
-    groups.add(
-        tables.stream()
-            .filter(table -> table.timing() != Timing.NEVER || table.reset())
-            .map(TableWrites::name)
-            .filter(name -> !wasMergedAsHistory(name))
-            .collect(Collectors.toCollection(TreeSet::new)));
-    return groups.stream().filter(group -> group.size() > 1).distinct().toList();
-  }
-
-  private List<Review> unrecorded() {
-    return merges.stream()
-        .filter(merge -> merge.state() == State.MERGED && merge.migrations().recordedAt() == null)
-        .map(Merge::review)
-        .toList();
-  }
-
-  private boolean wasMergedAsHistory(String table) {
-    return merges.stream()
-        .filter(merge -> merge.state() == State.MERGED)
-        .map(Merge::review)
-        .anyMatch(review -> review.historyTables().contains(table) && !grewSince(review, table));
-  }
-
-  private boolean grewSince(Review review, String table) {
-    return ownRows.getOrDefault(table, 0L) > review.ownRows(table)
-        || review
-            .history(table)
-            .filter(then ->
-                !then.listed().containsAll(histories.getOrDefault(table, OwnHistory.NONE).listed()))
-            .isPresent();
   }
 
   /** Returns the marks of the history whose rows an earlier merge has left behind already. */

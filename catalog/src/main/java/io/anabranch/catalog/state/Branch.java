@@ -59,7 +59,7 @@ public record Branch(
    * @param resetHistory the tables whose own rows a reset discarded while the edits stayed; null if
    *     there are none
    * @param onceChecked production's columns under checks that it added and dropped again, or null
-   * @param takenBack the ids and names of the objects whose edits it has taken back, or null
+   * @param takenBack set only by 0.5.0, and read by nothing
    */
   public record Definition(
       long baseVersion,
@@ -111,11 +111,6 @@ public record Branch(
     public Definition withOnceChecked(Set<ColumnId> columns) {
       return new Definition(
           baseVersion, edits, version, revision, editors, resetHistory, columns, takenBack);
-    }
-
-    public Definition withTakenBack(@Nullable Set<String> objects) {
-      return new Definition(
-          baseVersion, edits, version, revision, editors, resetHistory, onceChecked, objects);
     }
 
     public Set<ColumnId> columnsOnceChecked() {

@@ -1,6 +1,7 @@
 package io.anabranch.catalog.state;
 
 import io.anabranch.api.AuditLog;
+import io.anabranch.api.MergeStatus;
 import io.anabranch.base.SqlException;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.ThreeWayMerge;
@@ -15,7 +16,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -234,5 +237,27 @@ public record CatalogState(
 
   static <K, V> SequencedMap<K, V> empty() {
     return Collections.unmodifiableSequencedMap(new LinkedHashMap<>());
+  }
+
+  public List<Merge> mergesOf(DatabaseId branch) {
+    return merges.values().stream().filter(merge -> merge.branch().equals(branch)).toList();
+  }
+
+  /** Returns the unusual names under which merges have brought a migration tool's history. */
+  public Set<String> namedHistories() {
+    return merges.values().stream()
+        .filter(merge -> merge.state() == MergeStatus.State.MERGED)
+        .flatMap(merge -> merge.review().historyTables().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether production has history from a merge that swapped after this one. */
+  public boolean isHistoryCarriedAfter(Merge merge) {
+    long onto = Objects.requireNonNullElse(merge.migrations().onto(), 0L);
+    return merges.values().stream()
+        .anyMatch(later ->
+            later.state() == MergeStatus.State.MERGED
+                && !later.migrations().appliedEdits().isEmpty()
+                && Objects.requireNonNullElse(later.migrations().onto(), 0L) > onto);
   }
 }

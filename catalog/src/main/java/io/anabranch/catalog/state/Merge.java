@@ -3,13 +3,13 @@ package io.anabranch.catalog.state;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
-import io.anabranch.api.Recordings;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,74 +114,49 @@ public record Merge(
   }
 
   /**
-   * What became of the migrations that a merge may have carried.
+   * What became of the migrations that a merge may have carried. Only 0.5.0 set {@code recorded},
+   * {@code under}, {@code apart}, {@code lost}, {@code begun} and {@code takenBack}, and nothing
+   * reads them.
    *
-   * @param recorded what was recorded from its branch up to this merge; null if the latest
-   *     recording was not of this one
-   * @param under the branches that had its schema for their base when it was reverted, and are
-   *     older than its recording
-   * @param recordedAt when its branch was first recorded after it, if so
-   * @param apart the edited branches that shared none of its edits, if that was looked at
-   * @param lost the tables whose own rows it went with, and a reset discarded before a recording
-   * @param begun a recording that may have committed, and has not said so
+   * @param recordedAt when production got its history, if so
    * @param onto the version of production's schema that it changed; null before version 6
-   * @param takenBack as its branch's definition had it
+   * @param applied the edits of history that its latest attempt carried, and so its swap
    */
   public record Migrations(
-      @Nullable List<Recordings.Mark> recorded,
+      @Nullable List<Mark> recorded,
       List<DatabaseId> under,
       @Nullable Instant recordedAt,
       @Nullable List<DatabaseId> apart,
       @Nullable List<String> lost,
-      @Nullable List<Recordings.Mark> begun,
+      @Nullable List<Mark> begun,
       @Nullable Long onto,
-      @Nullable Set<String> takenBack) {
-    Migrations withRecorded(@Nullable List<Recordings.Mark> marks, Instant now) {
-      return new Migrations(
-          marks, under, recordedAt == null ? now : recordedAt, apart, lost, null, onto, takenBack);
+      @Nullable Set<String> takenBack,
+      @Nullable List<HistoryScript.Edit> applied) {
+    /** How 0.5.0 remembered a row that it recorded. */
+    public record Mark(long row, long content, @Nullable Long rolledBack) {}
+
+    private Migrations(
+        @Nullable Instant recordedAt,
+        @Nullable Long onto,
+        @Nullable List<HistoryScript.Edit> applied) {
+      this(null, List.of(), recordedAt, null, null, null, onto, null, applied);
     }
 
-    Migrations withUnder(List<DatabaseId> branches) {
-      return new Migrations(recorded, branches, recordedAt, apart, lost, begun, onto, takenBack);
+    public Migrations withApplied(List<HistoryScript.Edit> edits) {
+      return new Migrations(recordedAt, onto, List.copyOf(edits));
     }
 
-    public Migrations withApart(List<DatabaseId> branches) {
-      return new Migrations(
-          recorded,
-          under,
-          recordedAt,
-          branches.isEmpty() ? null : branches,
-          lost,
-          begun,
-          onto,
-          takenBack);
+    public Migrations swapped(long version, Instant now) {
+      return new Migrations(applied == null ? recordedAt : now, version, applied);
     }
 
-    Migrations withLost(List<String> tables) {
-      return new Migrations(recorded, under, recordedAt, apart, tables, begun, onto, takenBack);
-    }
-
-    public Migrations withBegun(@Nullable List<Recordings.Mark> next) {
-      return new Migrations(recorded, under, recordedAt, apart, lost, next, onto, takenBack);
-    }
-
-    public Migrations withOutcome(long version, @Nullable Set<String> objects) {
-      return new Migrations(recorded, under, recordedAt, apart, lost, begun, version, objects);
-    }
-
-    boolean isApart(DatabaseId other) {
-      return apart != null && apart.contains(other);
-    }
-
-    List<String> lostTables() {
-      return lost == null ? List.of() : lost;
+    public List<HistoryScript.Edit> appliedEdits() {
+      return applied == null ? List.of() : applied;
     }
   }
 
   public Migrations migrations() {
-    return migrated == null
-        ? new Migrations(null, List.of(), null, null, null, null, null, null)
-        : migrated;
+    return migrated == null ? new Migrations(null, null, null) : migrated;
   }
 
   public Merge with(Migrations next) {
@@ -191,6 +166,12 @@ public record Merge(
 
   public Review review() {
     return reviewed == null ? Review.NONE : reviewed;
+  }
+
+  /** Returns its statements: those of the schema, and then those of the history. */
+  public List<Diff.Change> changes() {
+    return Stream.concat(proposal.changes().stream(), review().script().statements().stream())
+        .toList();
   }
 
   public State state() {

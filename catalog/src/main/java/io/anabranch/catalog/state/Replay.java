@@ -167,7 +167,7 @@ final class Replay {
   }
 
   private static long charactersOf(Merge merge) {
-    return merge.proposal().changes().stream()
+    return merge.changes().stream()
         .mapToLong(change -> CHARACTERS_PER_TEXT + change.sql().length())
         .sum();
   }

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.state;
 
-import com.google.common.collect.Sets;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Waiver;
 import io.anabranch.model.schema.TableId;
@@ -8,11 +7,9 @@ import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param waivingUsers whose requests added a waiver; null if there is none
  * @param namedHistory the tables that its request named as a migration tool's; null if there is
  *     none
- * @param histories what the branch had done to each history at the request; null before version 6,
- *     or if the branch cluster did not answer
+ * @param histories set only by 0.5.0, if the branch cluster answered
+ * @param carried the history that commits with the swap; null if there is none
  */
 public record Review(
     Set<Waiver> waived,
@@ -32,12 +29,15 @@ public record Review(
     @Nullable Rows rows,
     @Nullable Set<String> waivingUsers,
     @Nullable Set<String> namedHistory,
-    @Nullable Map<String, OwnHistory> histories) {
+    @Nullable Map<String, OwnHistory> histories,
+    @Nullable HistoryScript carried) {
   /** Stands for the review of a merge that was refused, or requested by an older version. */
-  public static final Review NONE = new Review(Set.of(), List.of(), Rows.NONE, null, null, null);
+  public static final Review NONE =
+      new Review(Set.of(), List.of(), Rows.NONE, null, null, null, null);
 
   /** Stands for the review of a branch with no request, until its shards have answered. */
-  public static final Review UNANSWERED = new Review(Set.of(), List.of(), null, null, null, null);
+  public static final Review UNANSWERED =
+      new Review(Set.of(), List.of(), null, null, null, null, null);
 
   /**
    * What the branch's shards last said of its rows.
@@ -58,45 +58,33 @@ public record Review(
       @Nullable List<LeftRows> left) {
     public static final Rows NONE = new Rows(List.of(), List.of(), 0, List.of(), null, null);
 
-    /** Returns what is left after a reset that discarded own rows of these history tables. */
-    public Rows withLostHistory(List<String> tables) {
-      List<MergeStatus.OwnRows> others =
-          own.stream().filter(rows -> !tables.contains(rows.table())).toList();
-      List<String> all =
-          Stream.concat(tablesWithLostHistory().stream(), tables.stream()).distinct().toList();
-      return new Rows(others, backfills, misfitCount, misfits, all, left);
-    }
-
     public List<String> tablesWithLostHistory() {
       return lostHistory == null ? List.of() : lostHistory;
     }
   }
 
   public Review with(Rows newer) {
-    return new Review(waived, repeats, newer, waivingUsers, namedHistory, histories);
+    return new Review(waived, repeats, newer, waivingUsers, namedHistory, histories, carried);
   }
 
-  public Review withHistories(Map<String, OwnHistory> own) {
-    return new Review(waived, repeats, rows, waivingUsers, namedHistory, own);
+  public Review with(HistoryScript script) {
+    return new Review(
+        waived,
+        repeats,
+        rows,
+        waivingUsers,
+        namedHistory,
+        histories,
+        script.edits().isEmpty() ? null : script);
   }
 
-  /** Returns what the branch had done to a history at the request, if that is known. */
-  public Optional<OwnHistory> history(String table) {
-    return Optional.ofNullable(histories).map(all -> all.getOrDefault(table, OwnHistory.NONE));
+  public HistoryScript script() {
+    return carried == null ? HistoryScript.NONE : carried;
   }
 
-  /** Returns the histories that have lost rows since the request. */
-  public Set<String> erasedHistories(Map<String, OwnHistory> now) {
-    Set<String> erased = new TreeSet<>();
-    if (histories != null) {
-      for (String table : Sets.union(histories.keySet(), now.keySet())) {
-        if (now.getOrDefault(table, OwnHistory.NONE)
-            .hasLostRowsSince(history(table).orElseThrow())) {
-          erased.add(table);
-        }
-      }
-    }
-    return erased;
+  /** Returns whether 0.5.0 made it, of a branch that had written a history. */
+  public boolean leavesHistoryBehind() {
+    return histories != null && !histories.isEmpty();
   }
 
   /** Returns this review as it replaces that of an open merge, at a user's request. */
@@ -106,7 +94,7 @@ public record Review(
       users.add(user);
     }
     return new Review(
-        waived, repeats, rows, users.isEmpty() ? null : users, namedHistory, histories);
+        waived, repeats, rows, users.isEmpty() ? null : users, namedHistory, histories, carried);
   }
 
   private boolean waivesAllOf(Review other) {
@@ -115,7 +103,9 @@ public record Review(
 
   /** Returns whether an approval of this review holds for another. */
   public boolean covers(Review other) {
-    return waivesAllOf(other) && (rows == null || leftTables().containsAll(other.leftTables()));
+    return waivesAllOf(other)
+        && script().statements().equals(other.script().statements())
+        && (rows == null || leftTables().containsAll(other.leftTables()));
   }
 
   public Set<String> historyTables() {
@@ -135,15 +125,6 @@ public record Review(
     return left().stream().map(LeftRows::table).collect(Collectors.toSet());
   }
 
-  /** Returns how many rows of a table the branch had written. */
-  public long ownRows(String table) {
-    return (rows == null ? Rows.NONE : rows)
-        .own().stream()
-            .filter(own -> own.table().equals(table))
-            .mapToLong(MergeStatus.OwnRows::rows)
-            .sum();
-  }
-
   public Set<String> waivedBy() {
     return waivingUsers == null ? Set.of() : waivingUsers;
   }
@@ -154,7 +135,7 @@ public record Review(
     historyTables().stream()
         .sorted()
         .map(
-            "The request names %s as a migration tool's table, so its rows are not checked."
+            "The request names %s as a migration tool's table, so the rows that the branch wrote there are merged as statements."
                 ::formatted)
         .forEach(warnings::add);
     if (rows == null) {

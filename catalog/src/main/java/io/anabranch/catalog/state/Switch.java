@@ -3,6 +3,7 @@ package io.anabranch.catalog.state;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.WireTag;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.HistoryRequests;
 import io.anabranch.protocol.SwitchPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param openAttempt logged before any shard is asked to arm, and 0 again once all have finished it
  * @param failure logged before any shard is asked to cancel
  * @param rider null unless it has asked for the rows of its transaction
+ * @param pinnings by shard, the history that a branch takes with its base; null if there is none
  */
 public record Switch(
     long id,
@@ -23,7 +25,8 @@ public record Switch(
     long attempts,
     long longestBlockMicros,
     @Nullable Failure failure,
-    @Nullable Rider rider) {
+    @Nullable Rider rider,
+    @Nullable List<HistoryRequests.Pinning> pinnings) {
 
   /** Where the transaction stands whose rows commit with the switch. */
   public enum Rider {
@@ -34,25 +37,71 @@ public record Switch(
   }
 
   public Switch(long id, DatabaseId database, SwitchPlan plan, List<SqlNotice> notices) {
-    this(id, database, plan, notices, 0, 0, 0, null, null);
+    this(id, database, plan, notices, 0, 0, 0, null, null, null);
+  }
+
+  public Switch pinning(List<HistoryRequests.Pinning> byShard) {
+    return new Switch(
+        id,
+        database,
+        plan,
+        notices,
+        openAttempt,
+        attempts,
+        longestBlockMicros,
+        failure,
+        rider,
+        byShard.isEmpty() ? null : byShard);
+  }
+
+  public SwitchPlan planOf(int shard) {
+    return pinnings == null ? plan : plan.with(pinnings.get(shard));
   }
 
   public Switch attempting(long attempt) {
     return new Switch(
-        id, database, plan, notices, attempt, attempts + 1, longestBlockMicros, failure, rider);
+        id,
+        database,
+        plan,
+        notices,
+        attempt,
+        attempts + 1,
+        longestBlockMicros,
+        failure,
+        rider,
+        pinnings);
   }
 
   public Switch aborted(long blockMicros) {
-    return new Switch(id, database, plan, notices, 0, attempts, blockMicros, failure, rider);
+    return new Switch(
+        id, database, plan, notices, 0, attempts, blockMicros, failure, rider, pinnings);
   }
 
   public Switch failed(Failure cause) {
     return new Switch(
-        id, database, plan, notices, openAttempt, attempts, longestBlockMicros, cause, rider);
+        id,
+        database,
+        plan,
+        notices,
+        openAttempt,
+        attempts,
+        longestBlockMicros,
+        cause,
+        rider,
+        pinnings);
   }
 
   public Switch with(Rider next) {
     return new Switch(
-        id, database, plan, notices, openAttempt, attempts, longestBlockMicros, failure, next);
+        id,
+        database,
+        plan,
+        notices,
+        openAttempt,
+        attempts,
+        longestBlockMicros,
+        failure,
+        next,
+        pinnings);
   }
 }

@@ -7,6 +7,7 @@ import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.HistoryRequests;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -104,11 +105,18 @@ public record Task(
   @WireTag(0x5b2f01)
   public record Follow() implements SwitchCommand {}
 
-  /** Takes a merged branch to the version of production's schema that its merge made. */
+  /**
+   * Takes a merged branch to the version of production's schema that its merge made.
+   *
+   * @param history production's tables of migration tools at that version, by shard; null if it had
+   *     none
+   */
   @WireTag(0xe7628a)
-  public record Adopt(long productionVersion, SchemaChange change) implements SwitchCommand {}
+  public record Adopt(
+      long productionVersion, SchemaChange change, @Nullable List<HistoryRequests.Found> history)
+      implements SwitchCommand {}
 
-  /** Lists on a rebased branch the migrations of Flyway's that its own rows hide. */
+  /** Does nothing. 0.5.0 queued it after each rebase of a branch with Flyway's history. */
   @WireTag(0x7a1e21)
   public record Relist() implements Command {}
 

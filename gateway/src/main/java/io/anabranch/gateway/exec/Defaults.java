@@ -2,7 +2,6 @@ package io.anabranch.gateway.exec;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.session.Counter;
 import io.anabranch.gateway.session.Draws;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Expr;
@@ -12,6 +11,7 @@ import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
+import io.anabranch.protocol.Counter;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.ParameterSlots;

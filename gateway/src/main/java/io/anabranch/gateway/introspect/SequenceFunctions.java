@@ -2,12 +2,12 @@ package io.anabranch.gateway.introspect;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.session.Counter;
 import io.anabranch.gateway.session.Migration;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;
+import io.anabranch.protocol.Counter;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.sql.edit.DefaultNames;
 import io.anabranch.sql.parse.Parser;

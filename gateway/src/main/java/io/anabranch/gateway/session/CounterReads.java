@@ -3,6 +3,7 @@ package io.anabranch.gateway.session;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Sequence;
+import io.anabranch.protocol.Counter;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.DdlRequests;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Sequence;
+import io.anabranch.protocol.Counter;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.control.SessionRequests.CounterSet;

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;
+import io.anabranch.protocol.Counter;
 import io.anabranch.protocol.DatabaseId;
 import java.util.HashMap;
 import java.util.Map;

@@ -7,6 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.Counter;
 import io.anabranch.query.run.RowSizes;
 import java.util.ArrayList;
 import java.util.Collection;

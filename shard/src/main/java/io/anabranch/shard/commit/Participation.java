@@ -79,6 +79,11 @@ public final class Participation {
     return earlier != null ? earlier : prepare(transactions.enter(step), List.of(), rider);
   }
 
+  /** Prepares one that this shard has begun itself. */
+  public CompletableFuture<Vote> prepareRider(ShardTransaction transaction, Prepared.Rider rider) {
+    return prepare(transaction, List.of(), rider);
+  }
+
   public CompletableFuture<Position> conclude(Conclude request) {
     cuts.observe(request.cutId());
     term.stamps().raiseTo(request.stamp());

@@ -23,6 +23,7 @@ import io.anabranch.shard.failover.Succession;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
+import io.anabranch.shard.switching.Cargoes;
 import io.anabranch.shard.switching.Gates;
 import io.anabranch.shard.switching.ReplicaSurvey;
 import io.anabranch.shard.switching.Riders;
@@ -66,6 +67,7 @@ public final class Leader {
   final Deadlocks deadlocks;
   final Switches switches;
   final Riders riders;
+  final Cargoes cargoes;
   final Counters counters;
   final Moments moments;
 
@@ -98,7 +100,8 @@ public final class Leader {
     deadlocks = new Deadlocks(term, transactions);
     orphans = new Orphans(term, transactions);
     riders = new Riders(term, transactions, participation, cuts);
-    switches = new Switches(term, transactions, gates, cuts, survey, riders);
+    cargoes = new Cargoes(term, transactions, participation);
+    switches = new Switches(term, transactions, gates, cuts, survey, riders, cargoes);
     counters = new Counters(term);
     moments = new Moments(term, counters);
     term.agreement().start(gates::swapIfArmed);
@@ -214,6 +217,7 @@ public final class Leader {
 
     outcomes.tick();
     decisions.tick();
+    switches.settleCargoes();
     riders.tick();
     deadlocks.tick();
     writeTimes.tick();

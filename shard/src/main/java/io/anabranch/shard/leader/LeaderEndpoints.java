@@ -13,6 +13,7 @@ import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.CutRequests;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.HistoryRequests;
 import io.anabranch.protocol.MomentRequests;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.ShardRequests.Position;
@@ -73,6 +74,13 @@ public final class LeaderEndpoints {
     endpoints.serveSwitches(Set.of(NodeKind.CATALOG), Set.of(NodeKind.CATALOG, kind));
     if (kind == NodeKind.PRODUCTION_SHARD) {
       endpoints.serveCuts(Set.of(NodeKind.CATALOG));
+      endpoints.serve(
+          HistoryRequests.ReadHistory.class,
+          Set.of(NodeKind.CATALOG),
+          (own, request) ->
+              own.outcomes
+                  .settleCommitted(request.database())
+                  .thenCompose(_ -> own.cargoes.read(request)));
     }
     return endpoints.registrations;
   }
@@ -182,7 +190,7 @@ public final class LeaderEndpoints {
         (leader, request) -> new KeyMarks(leader.term, leader.transactions).read(request));
     serveByCaller(
         ShardRequests.Lease.class,
-        gateways,
+        Sets.union(gateways, Set.of(NodeKind.CATALOG)),
         caller -> (leader, request) -> leader.counters.lease(caller, request));
     read(
         ShardRequests.ReadNotice.class,

@@ -24,6 +24,13 @@ public interface Database {
 
   TableReader table(TableId table, StoreReader store);
 
+  /**
+   * Returns a number that changes with a table's rows in production, or its own rows on a branch.
+   */
+  default long digest(TableId table, StoreReader store) {
+    throw new UnsupportedOperationException();
+  }
+
   /** Returns whether a table has yet to reach this replica, and if so has it come sooner. */
   default boolean awaits(TableId table) {
     return false;

@@ -19,6 +19,11 @@ public interface ForwardingDatabase extends Database {
   Database below();
 
   @Override
+  default long digest(TableId table, StoreReader store) {
+    return below().digest(table, store);
+  }
+
+  @Override
   default TableReader table(TableId table, StoreReader store) {
     return below().table(table, store);
   }

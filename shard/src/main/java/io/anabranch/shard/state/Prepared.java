@@ -1,13 +1,15 @@
 package io.anabranch.shard.state;
 
+import com.google.common.collect.Iterables;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.staging.StagedWrites;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,10 +46,23 @@ public record Prepared(
   /**
    * Ties a transaction to the switch of its own DDL.
    *
-   * @param firstRows rows of the tables that the switch creates, which join the changes at the swap
+   * @param firstRows rows of the tables that the switch creates or alters, which join the changes
+   *     at the swap
    * @param swapped whether the switch has swapped here, so that the transaction is committed
    */
-  public record Rider(long switchId, List<RowChange> firstRows, boolean swapped) {}
+  public record Rider(
+      long switchId, List<RowChange> firstRows, boolean swapped, @Nullable Carried carried) {
+    public Rider(long switchId, List<RowChange> firstRows, boolean swapped) {
+      this(switchId, firstRows, swapped, null);
+    }
+  }
+
+  /**
+   * Ties a rider to one attempt. It aborts once that has ended here, and the switch goes on.
+   *
+   * @param tables those that nobody else may write meanwhile
+   */
+  public record Carried(long attempt, Set<TableId> tables) {}
 
   /** Returns whether it waits for a switch that has not swapped here. */
   public boolean awaitsSwap() {
@@ -60,17 +75,21 @@ public record Prepared(
   }
 
   /** Returns this transaction after a swap, which commits it if it rides that switch. */
-  Prepared after(long switchId, Translation translation) {
+  Prepared after(long switchId, long attempt, Translation translation) {
     Prepared translated = affectedBy(translation) ? translate(translation) : this;
-    if (rider == null || rider.switchId() != switchId) {
+    if (rider == null
+        || rider.switchId() != switchId
+        || (rider.carried() != null && rider.carried().attempt() != attempt)) {
       return translated;
     }
-    List<RowChange> all =
-        Stream.concat(translated.changes.stream(), rider.firstRows().stream()).toList();
+    var all = new LinkedHashMap<LockKey, RowChange>();
+    for (RowChange change : Iterables.concat(translated.changes, rider.firstRows())) {
+      all.merge(LockKey.row(database, change.table(), change.key()), change, Prepared::merge);
+    }
     return new Prepared(
         database,
         decider,
-        all,
+        List.copyOf(all.values()),
         translated.locks,
         new Rider(switchId, List.of(), true),
         staged,

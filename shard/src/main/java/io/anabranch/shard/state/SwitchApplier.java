@@ -141,7 +141,10 @@ final class SwitchApplier {
       if (entry.getValue().database().equals(swap.database())) {
         state
             .prepared()
-            .put(batch, entry.getKey(), entry.getValue().after(swap.switchId(), translation));
+            .put(
+                batch,
+                entry.getKey(),
+                entry.getValue().after(swap.switchId(), swap.attempt(), translation));
       }
     }
     long position = role.swap(batch, swap.database(), plan, swap.epochMillis());
@@ -169,6 +172,7 @@ final class SwitchApplier {
         .formerNames(id)
         .unambiguousSince(plan.change())
         .forEach((table, since) -> rewrittenAt.merge(table, since, Math::max));
+    plan.repinned().forEach(table -> rewrittenAt.put(table, plan.fromVersion() + 1));
     if (plan.resets()) {
       // Whatever a transaction has read may have come from a row that is gone.
       Objects.requireNonNull(role.database(id)).schema().tables().stream()

@@ -38,6 +38,7 @@ public record TableVersions(long through, long allChangedAt, Map<TableId, Long> 
         next.put(table.id(), made);
       }
     }
+    swapped.repinned().forEach(table -> next.put(table, made));
     if (reset != null) {
       reset.forEach(table -> next.put(table, made));
     }

@@ -3,7 +3,9 @@ package io.anabranch.shard.switching;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.HistoryRequests.Cargo;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.SwitchPlan;
@@ -11,6 +13,7 @@ import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.state.Trees;
@@ -19,10 +22,13 @@ import io.anabranch.shard.txn.Carryover;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +65,9 @@ final class Attempt {
    */
   private static final int MAX_CHECKED_ROWS = 10_000;
 
+  /** Others' waits for the rows that it carries are looked at in such steps. */
+  private static final Duration CARGO_LOOK = Duration.ofMillis(20);
+
   private enum Stage {
     CHECKING,
     ARMED,
@@ -77,6 +86,10 @@ final class Attempt {
   private final boolean resets;
   private final FitCheck check;
   private final CompletableFuture<Void> over = new CompletableFuture<>();
+
+  /** The tables whose rows the swap sets, so that no other write to them fits. */
+  private final Set<TableId> guarded;
+
   private Stage stage = Stage.CHECKING;
   private boolean inherited;
   private boolean objecting;
@@ -98,6 +111,7 @@ final class Attempt {
     this.startNanos = term.nanos();
     this.plan = record.activePlan();
     this.resets = record.activePlan().resets();
+    this.guarded = new HashSet<>(plan.repinned());
     this.check = new FitCheck(term, transactions.locks(), database, record.activePlan());
   }
 
@@ -125,6 +139,47 @@ final class Attempt {
 
   boolean isOver() {
     return stage == Stage.OVER;
+  }
+
+  /**
+   * Prepares the rows that it carries, and ends unless they stand. It comes before {@link #arm}.
+   */
+  CompletableFuture<Void> load(Cargoes cargoes, SwitchRecord record, Cargo cargo) {
+    guarded.addAll(cargo.seen().keySet());
+    watchCargo(Duration.ZERO);
+    return checking()
+        .thenCompose(_ ->
+            stage == Stage.CHECKING
+                ? cargoes.prepare(record, number, cargo)
+                : CompletableFuture.completedFuture(false))
+        .whenComplete((prepared, failure) -> {
+          if (failure != null || !prepared) {
+            end();
+          }
+        })
+        .thenRun(() -> Failpoints.reach("switch.loaded"));
+  }
+
+  /** Gives way to whoever has waited for its rows for long, and fails them if no decision comes. */
+  private void watchCargo(Duration waited) {
+    if (stage != Stage.CHECKING && stage != Stage.ARMED) {
+      return;
+    }
+    ShardTransaction rider = transactions.find(Cargoes.idOf(number));
+    boolean holdsUp =
+        rider != null && (rider.isAwaitedElsewhere() || transactions.locks().isWaitedFor(rider));
+    if (rider != null && waited.compareTo(BLOCK_LIMIT) > 0) {
+      transactions.locks().waits().stream()
+          .filter(wait -> wait.holder().equals(rider.id()))
+          .flatMap(wait -> Stream.ofNullable(transactions.find(wait.waiter())))
+          .filter(waiter -> waiter.stage() == ShardTransaction.Stage.OPEN)
+          .forEach(waiter ->
+              transactions.doom(waiter, Carryover.overtaken(StatementRequests.UNDECIDED)));
+    }
+    if (waited.multipliedBy(2).compareTo(BLOCK_LIMIT) > 0) {
+      object();
+    }
+    term.schedule(CARGO_LOOK, () -> watchCargo(holdsUp ? waited.plus(CARGO_LOOK) : Duration.ZERO));
   }
 
   /** Votes, if all that was logged unchecked turns out to fit. */
@@ -199,8 +254,15 @@ final class Attempt {
   /** Takes over an attempt that an earlier leader armed. */
   void resume() {
     inherited = true;
+    Prepared record = term.state().prepared().get(Cargoes.idOf(number));
+    if (record != null && record.rider() != null && record.rider().carried() != null) {
+      guarded.addAll(record.rider().carried().tables());
+    }
     prepared().forEach(transaction -> check.reclaim(transaction, transaction.writes().changes()));
     armed();
+    if (record != null) {
+      watchCargo(Duration.ZERO);
+    }
   }
 
   /** Returns what a commit must wait for, or null if it may be logged in this task. */
@@ -218,7 +280,7 @@ final class Attempt {
     long rows = check.touching(changes);
     // No swap may come between the commit of a large transaction and the end of its drain.
     if (transaction.staging().writes() == null
-        && !stopsSwitch(changes)
+        && !stopsSwitch(transaction, changes)
         && (rows == 0
             || (rows <= MAX_CHECKED_ROWS
                 && shadowsComplete()
@@ -296,6 +358,10 @@ final class Attempt {
     if (stage != Stage.OVER) {
       stage = Stage.OVER;
       gates.remove(database, this);
+      ShardTransaction rider = transactions.find(Cargoes.idOf(number));
+      if (rider != null && rider.stage() != ShardTransaction.Stage.LOGGED) {
+        transactions.doom(rider, Carryover.overtaken("Its attempt has ended."));
+      }
       term.later(() -> over.complete(null));
     }
   }
@@ -364,12 +430,15 @@ final class Attempt {
             <= MAX_CHECKED_ROWS
         && prepared().stream()
             .allMatch(transaction ->
-                !stopsSwitch(transaction.writes().changes())
+                !stopsSwitch(transaction, transaction.writes().changes())
                     && check.fits(transaction, transaction.writes().changes()));
   }
 
-  private boolean stopsSwitch(List<RowChange> changes) {
-    return term.database(database).stopsSwitch(changes, term.shard().store());
+  private boolean stopsSwitch(ShardTransaction transaction, List<RowChange> changes) {
+    return (!guarded.isEmpty()
+            && !transaction.id().equals(Cargoes.idOf(number))
+            && changes.stream().anyMatch(change -> guarded.contains(change.table())))
+        || term.database(database).stopsSwitch(changes, term.shard().store());
   }
 
   private List<ShardTransaction> prepared() {

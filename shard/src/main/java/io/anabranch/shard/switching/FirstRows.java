@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Checks the rows of tables that do not exist yet, and so can collide only with each other. */
+/**
+ * Checks the rows of tables that a switch creates or alters, by themselves and against each other.
+ */
 final class FirstRows {
   private FirstRows() {}
 
@@ -25,7 +27,13 @@ final class FirstRows {
     var inserts = new ArrayList<RowChange>();
     var taken = new HashSet<UniqueValue>();
     for (TableChange created : change.tables()) {
-      if (created instanceof TableChange.Created(Table table) && rows.containsKey(table.id())) {
+      Table table =
+          switch (created) {
+            case TableChange.Created(Table after) -> after;
+            case TableChange.Altered altered -> altered.after();
+            case TableChange.Dropped _ -> null;
+          };
+      if (table != null && rows.containsKey(table.id())) {
         var rules = new TableRules(withValidChecks(table));
         for (Bytes given : rows.get(table.id())) {
           Bytes row = rules.complete(given);

@@ -93,7 +93,7 @@ final class KeyFit {
     List<RowChange> rows = keys.translate(changes);
     Prepared record = term.state().prepared().get(transaction.id());
     if (record != null && record.rider() != null) {
-      rows.addAll(keys.translate(record.rider().firstRows()));
+      record.rider().firstRows().stream().filter(row -> concerns(row.table())).forEach(rows::add);
     }
     return rows;
   }

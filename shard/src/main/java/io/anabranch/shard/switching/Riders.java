@@ -126,20 +126,30 @@ public final class Riders {
           Prepared.Rider rider = Objects.requireNonNull(record.rider());
           if (rider.swapped()) {
             conclusions.add(participation.conclude(new Conclude(id, true, 0, 0)));
-          } else if (!isUnderWay(record.database(), rider.switchId())) {
+          } else if (!isUnderWay(record.database(), rider.switchId())
+              || hasMissed(record.database(), rider)) {
             conclusions.add(participation.conclude(Conclude.abort(id)));
           }
         });
     return CompletableFuture.allOf(conclusions.toArray(CompletableFuture<?>[]::new));
   }
 
+  /** Returns whether a rider's own attempt can no longer swap here. */
+  private boolean hasMissed(DatabaseId database, Prepared.Rider rider) {
+    SwitchRecord record = term.state().switchOf(database, rider.switchId());
+    Prepared.Carried carried = rider.carried();
+    return carried != null
+        && record.attempt() >= carried.attempt()
+        && !record.armedFor(carried.attempt());
+  }
+
   public void tick() {
-    settle();
     riders()
         .forEach((id, record) -> {
           ShardTransaction transaction = transactions.find(id);
           if (transaction != null
               && record.awaitsSwap()
+              && Objects.requireNonNull(record.rider()).carried() == null
               && transaction.countIdleTick() > PATIENCE_TICKS
               && givingUp.add(id)) {
             giveUp(id, record.database(), Objects.requireNonNull(record.rider()).switchId());

@@ -1,10 +1,13 @@
 package io.anabranch.shard.switching;
 
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
+import io.anabranch.base.SqlException;
 import io.anabranch.base.Wire;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.HistoryRequests.Cargo;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
@@ -15,6 +18,7 @@ import io.anabranch.protocol.SwitchRequests.Wait;
 import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.commit.Cuts;
 import io.anabranch.shard.state.NameChanges;
+import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.Rewrites;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SwitchRecord;
@@ -51,6 +55,7 @@ public final class Switches {
   private final Readiness readiness;
   private final MisfitSearches searches;
   private final Riders riders;
+  private final Cargoes cargoes;
   private final SwitchTurns begins;
   private final SwitchTurns commits;
   private final List<Watcher> watchers = new ArrayList<>();
@@ -65,8 +70,10 @@ public final class Switches {
       Gates gates,
       Cuts cuts,
       ReplicaSurvey survey,
-      Riders riders) {
+      Riders riders,
+      Cargoes cargoes) {
     this.riders = riders;
+    this.cargoes = cargoes;
     this.term = term;
     this.begins = new SwitchTurns(term);
     this.commits = new SwitchTurns(term);
@@ -216,16 +223,50 @@ public final class Switches {
     }
     var done = new CompletableFuture<Void>();
     arming.put(id, done);
-    return gates
-        .start(id, record, request.attempt())
-        .arm(
-            scanned(key, readiness.progress(key, Phase.READY, null, 0)).rowsTotal(),
-            () -> searches.forAttempt(key))
+long rows = scanned(key, readiness.progress(key, Phase.READY, null, 0)).rowsTotal();
+    Attempt attempt = gates.start(id, record, request.attempt());
+    Cargo cargo = request.cargo();
+    return (cargo == null
+            ? CompletableFuture.<Void>completedFuture(null)
+            : attempt.load(cargoes, record, cargo))
+        .thenCompose(_ ->
+            attempt.arm(
+rows,
+                () -> searches.forAttempt(key)))
         .whenComplete((_, _) -> {
           arming.remove(id);
           term.later(() -> done.complete(null));
+          if (cargo != null) {
+            attempt.over().thenCompose(_ -> term.settled()).thenRun(this::settleCargoes);
+          }
         })
-        .thenCompose(_ -> vote(request));
+        .thenCompose(_ -> vote(request))
+        .exceptionallyCompose(failure ->
+            cargo != null && Futures.cause(failure) instanceof SqlException broken
+                ? vote(request).thenApply(vote -> vote.failing(broken.getMessage()))
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * Lets go of the rows of each attempt that has ended here. One that ended before its vote,
+   * perhaps under an earlier leader, is first barred from ever arming.
+   */
+  public void settleCargoes() {
+    for (Prepared record : List.copyOf(term.state().prepared().all().values())) {
+      Prepared.Rider rider = record.rider();
+      if (rider != null && rider.carried() != null && !rider.swapped()) {
+        var key = new SwitchKey(record.database(), rider.switchId());
+        long attempt = rider.carried().attempt();
+        Attempt live = gates.attempt(key.database());
+        if (record(key).active()
+            && record(key).attempt() < attempt
+            && (live == null || !live.is(key.id(), attempt))) {
+          term.propose(new ShardCommand.Disarm(key.database(), key.id(), attempt, 0))
+              .thenRun(riders::settle);
+        }
+      }
+    }
+    riders.settle();
   }
 
   public CompletableFuture<Outcome> decide(SwitchRequests.Decide request) {

@@ -19,6 +19,7 @@ import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -36,7 +37,7 @@ public final class Carryover {
   }
 
   public static SqlException overtakenByReset() {
-    return overtaken("The branch was reset.");
+    return overtaken("The branch was reset, or took production's history of migrations.");
   }
 
   public static SqlException overtaken(String detail) {
@@ -111,7 +112,10 @@ public final class Carryover {
 
   void rideThrough(ShardTransaction transaction, Translation translation, Schema schema) {
     SwitchPlan swap = term.state().switchesOf(transaction.database()).history().plan();
-    boolean resets = swap != null && swap.resetsAny(transaction.tables());
+    boolean resets =
+        swap != null
+            && (swap.resetsAny(transaction.tables())
+                || !Collections.disjoint(swap.repinned(), transaction.tables()));
     if (!resets && transaction.tables().stream().noneMatch(translation::affects)) {
       return;
     }

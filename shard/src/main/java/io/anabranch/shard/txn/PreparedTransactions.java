@@ -146,6 +146,7 @@ public final class PreparedTransactions {
         != SwitchRequests.Phase.ARMED) {
       return NOTHING;
     }
+    transaction.awaitedElsewhere();
     return awaited
         .acceptEither(term.after(ShardTerm.TICK), _ -> {})
         .thenCompose(_ -> ifMaybeVisible(transaction, event));

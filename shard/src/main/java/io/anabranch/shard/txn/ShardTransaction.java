@@ -383,7 +383,7 @@ public final class ShardTransaction {
     carriedOver = true;
   }
 
-  /** Returns whether another shard has prepared it, and has asked for its vote. */
+  /** Returns whether another shard has asked for its vote, or a read has waited for its swap. */
   public boolean isAwaitedElsewhere() {
     return awaitedElsewhere;
   }

@@ -33,7 +33,6 @@ class RailsTest {
     cluster.ok("merge", "request", branch);
     cluster.ok("merge", "approve", branch);
     cluster.ok("merge", "apply", branch);
-    cluster.ok("record-migrations", branch);
   }
 
   private static List<String> runOnBoth(String database, String step) throws Exception {

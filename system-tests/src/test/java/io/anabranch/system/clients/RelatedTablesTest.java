@@ -24,7 +24,6 @@ class RelatedTablesTest {
     cluster.ok("merge", "request", "django");
     cluster.ok("merge", "approve", "django");
     cluster.ok("merge", "apply", "django");
-    cluster.ok("record-migrations", "django");
 
     assertThat(django(PRODUCTION, "-m django migrate")).contains("No migrations to apply");
     assertThat(django(PRODUCTION, "browse.py").lines()).containsExactly("3 1", "0 2");

@@ -26,7 +26,7 @@ class ToolUpdatesTest {
     "ALEMBIC, alembic.py, revisions/versions/3_score.py",
     "FLYWAY, flyway.sql, migrations/V3__score.sql"
   })
-  void aToolsUpdatesAreMergedAndRecorded(
+  void aToolsUpdatesAreMergedWithTheirHistory(
       Migrator tool, String source, String target, @TempDir Path project) throws Exception {
     ApiClient api = Control.client(cluster);
     String branch = tool.label();
@@ -35,7 +35,6 @@ class ToolUpdatesTest {
     tool.install(project, false);
     tool.migrate(url, project);
     merge(api, branch);
-    cluster.ok("record-migrations", branch);
     cluster.execute(PRODUCTION, "INSERT INTO people (name) VALUES ('Ada'), ('Bob')");
 
     Files.copy(Migrator.PROJECTS.resolve("updates").resolve(source), project.resolve(target));
@@ -45,7 +44,6 @@ class ToolUpdatesTest {
         "INSERT INTO people (name) VALUES ('Alan')",
         "UPDATE people SET name = 'Robert' WHERE name = 'Bob'");
     merge(api, branch);
-    cluster.ok("record-migrations", branch);
     assertThat(cluster.query(PRODUCTION, "SELECT name, score FROM people ORDER BY name"))
         .containsExactly("Ada|30", "Alan|40", "Robert|6");
     assertThat(tool.migrate(cluster.url(PRODUCTION), project)).isZero();

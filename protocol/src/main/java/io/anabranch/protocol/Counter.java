@@ -1,4 +1,4 @@
-package io.anabranch.gateway.session;
+package io.anabranch.protocol;
 
 import com.google.common.math.LongMath;
 import io.anabranch.base.SqlException;
@@ -8,7 +8,6 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.SequenceCalls;
-import io.anabranch.protocol.DatabaseId;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -132,12 +131,12 @@ public record Counter(
    * A shard counts from 0. So the values of a later identity that lie below the origin have a
    * counter of their own, whose positions are the values. It is of use only below the origin.
    */
-  @Nullable Counter early() {
+  public @Nullable Counter early() {
     return isSequence || floor >= 0 ? null : earlyFrom(origin + floor);
   }
 
   /** Returns the early part that this or any other definition of the column may have. */
-  @Nullable Counter anyEarly() {
+  public @Nullable Counter anyEarly() {
     return isSequence || origin <= 1 ? early() : earlyFrom(0);
   }
 
@@ -146,41 +145,41 @@ public record Counter(
   }
 
   /** Returns the value below which it gives none. */
-  long leastValue() {
+  public long leastValue() {
     return LongMath.saturatedAdd(origin, LongMath.saturatedMultiply(floor, unit));
   }
 
   /** Returns whether the other is this counter or its early part, under any definition. */
-  boolean includes(Counter other) {
+  public boolean includes(Counter other) {
     return other.id == id || other.id == Column.Identity.idOfEarly(id);
   }
 
   /** Returns the least count of the shard's that leaves no position below this one. */
-  long countPast(long position) {
+  public long countPast(long position) {
     return Math.ceilDiv(position, grain);
   }
 
   /** Returns the count of the shard's at which its first value lies. */
-  long leastCount() {
+  public long leastCount() {
     return Math.floorDiv(floor, grain);
   }
 
-  long positionOf(long count) {
+  public long positionOf(long count) {
     return LongMath.saturatedMultiply(count, grain);
   }
 
   /** Returns the next position that has a value: a column's is its start plus whole steps. */
-  long aligned(long position) {
+  public long aligned(long position) {
     return isSequence
         ? position
         : LongMath.saturatedAdd(position, Math.floorMod(floor - position, stride));
   }
 
-  long stepAbove(long position) {
+  public long stepAbove(long position) {
     return LongMath.saturatedAdd(position, stride);
   }
 
-  long valueAt(long position) {
+  public long valueAt(long position) {
     if (position > Math.floorDiv(range.maximum() - origin, unit)) {
       throw new SqlException(
           SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
@@ -199,7 +198,7 @@ public record Counter(
   }
 
   /** Returns the first position that is left after setval. */
-  long positionAfter(long value, boolean taken) {
+  public long positionAfter(long value, boolean taken) {
     if (value < range.minimum() || value > range.maximum()) {
       throw new SqlException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
@@ -213,7 +212,7 @@ public record Counter(
   }
 
   /** Returns the most values that one gateway may hold, and lose when it stops. */
-  long largestBlock() {
+  public long largestBlock() {
     return Math.max(1, ((range.maximum() - range.start()) / range.increment()) / 1000);
   }
 }
