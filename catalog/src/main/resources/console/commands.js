@@ -78,9 +78,6 @@ async function revertMerge(name, merge, mayWrite) {
     h("p", {}, `Revert the merge of ${name}? Production gets its old schema back, and keeps the writes made since.`),
     h("h3", {}, "This is undone"),
     about(merge),
-    merge.migration_tables.map((table) =>
-      note("warn", `Once recorded, its migrations stay listed as run in production's ${table}. Delete them there.`),
-    ),
     !mayWrite && note("warn", "These two write production, so they need the role application. If the revert needs them, ask an administrator."),
     h("label", {}, "Values for dropped columns in rows inserted since, and for rewritten values that have no way back, one column a line", fills),
     h("label", {}, discard, " Discard what was written to added columns and tables"),

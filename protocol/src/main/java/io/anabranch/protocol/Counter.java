@@ -144,6 +144,13 @@ public record Counter(
     return new Counter(Column.Identity.idOfEarly(id), name, false, range, 0, 1, stride, first, 1);
   }
 
+  /**
+   * Returns the id of the counter that notes its last setval, below which gateways give nothing.
+   */
+  public long idOfNote() {
+    return id + (1L << 41);
+  }
+
   /** Returns the value below which it gives none. */
   public long leastValue() {
     return LongMath.saturatedAdd(origin, LongMath.saturatedMultiply(floor, unit));

@@ -102,7 +102,18 @@ public final class SwitchRequests {
           awaited);
     }
 
-public Progress failing(String reason) { return new Progress(phase, rowsCopied, rowsTotal, bytesCopied, misfits, swapPosition, longestBlockMicros, reason, awaited); }
+    public Progress failing(String reason) {
+      return new Progress(
+          phase,
+          rowsCopied,
+          rowsTotal,
+          bytesCopied,
+          misfits,
+          swapPosition,
+          longestBlockMicros,
+          reason,
+          awaited);
+    }
 
     public Progress with(Misfit.Listing found) {
       return new Progress(

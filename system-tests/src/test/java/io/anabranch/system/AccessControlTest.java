@@ -110,12 +110,17 @@ class AccessControlTest {
             + " -c \"INSERT INTO knex_migrations (name) VALUES ('first')\"";
     assertThat(example(bin, ci, "test", "8", "sh", "-c", migrate)).isZero();
     assertThat(as(reviewer, "merge", "approve", "pr-8").exitCode()).isZero();
-    assertThat(example(bin, ci, "merge", "8")).as("with no right to write production").isOne();
+
     Map<String, String> recording = new HashMap<>(environment(ci));
     recording.put("RECORD_TOKEN", addUser("recorder", "developer,application"));
     Path backfill =
         Files.writeString(
             bin.resolve("fill.sql"), "-- later\nUPDATE t SET note = note || ', filled';");
+    assertThat(example(bin, ci, "merge", "8", backfill.toString()))
+        .as("with no right to write production")
+        .isOne();
+    assertThat(cluster.query(PRODUCTION, "SELECT * FROM knex_migrations"))
+        .containsExactly("1|first");
     assertThat(example(bin, recording, "merge", "8", backfill.toString())).isZero();
     assertThat(cluster.query(PRODUCTION, "SELECT note FROM t")).containsExactly("edited, filled");
     assertThat(cluster.query(PRODUCTION, "SELECT * FROM knex_migrations"))

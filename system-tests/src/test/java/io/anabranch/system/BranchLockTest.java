@@ -119,7 +119,7 @@ class BranchLockTest {
   }
 
   @Test
-  void aMigrationThatItsOwnRankHidesIsListedOnlyOnceItIsUnlocked() throws SQLException {
+  void itsHistoryOfMigrationsMovesOnlyOnceItIsUnlockedAndRebased() throws SQLException {
     String table = "flyway_schema_history";
     String scripts = "SELECT script FROM " + table + " ORDER BY installed_rank";
     cluster.execute(
@@ -132,17 +132,14 @@ class BranchLockTest {
           "CREATE TABLE " + name + " (id int PRIMARY KEY)",
           "INSERT INTO %s VALUES (1, '%s', '%s')".formatted(table, name, name));
     }
+    cluster.ok("branch", "lock", "mine");
     cluster.merge("theirs");
-    cluster.ok("branch", "rebase", "mine");
-    cluster.ok("branch", "lock", "mine");
-    cluster.ok("record-migrations", "theirs");
-    // This waits for all that is queued on the branch.
-    cluster.ok("branch", "lock", "mine");
+    cluster.ok("branch", "wait", "mine");
     assertThat(cluster.query("mine", scripts)).containsExactly("mine");
 
     cluster.ok("branch", "unlock", "mine");
-    cluster.ok("branch", "pause", "mine");
-    assertThat(cluster.query("mine", scripts)).containsExactly("mine", "theirs");
+    cluster.ok("branch", "rebase", "mine");
+    assertThat(cluster.query("mine", scripts)).containsExactly("theirs", "mine");
   }
 
   @Test

@@ -32,7 +32,7 @@ class DataMigrationTest {
   private static final String ADD = "ALTER TABLE @ ADD currency text NOT NULL DEFAULT 'USD'";
   private static final String RAN = "INSERT INTO django_migrations (name) VALUES ('@')";
   private static final String NEXT = RAN.replace("@", "@_next");
-private static final String LOGGED = "INSERT INTO our_log VALUES (gen_random_uuid()::text)";
+  private static final String LOGGED = "INSERT INTO our_log VALUES (gen_random_uuid()::text)";
   private static final String MIGRATING = "SET anabranch.migration = on";
   private static final String WRITE = "UPDATE @ SET n = n + 1 WHERE id = 1";
 
@@ -190,7 +190,7 @@ private static final String LOGGED = "INSERT INTO our_log VALUES (gen_random_uui
     apply();
     assertThat(recorded()).hasSize(1);
 
-run("ALTER TABLE @ DROP n", NEXT);
+    run("ALTER TABLE @ DROP n", NEXT);
     assertPasses();
   }
 
@@ -253,11 +253,14 @@ run("ALTER TABLE @ DROP n", NEXT);
         .anyMatch(text -> text.contains("wrote rows of " + name));
     apply();
 
-    cluster.ok("record-migrations", name, "--without-rows"); assertThat(recorded()).hasSize(1); run("CREATE INDEX ON plans (spare)", NEXT);
+    cluster.ok("record-migrations", name, "--without-rows");
+    assertThat(recorded()).hasSize(1);
+    run("CREATE INDEX ON plans (spare)", NEXT);
     assertPasses();
 
     drop();
-    cluster.ok("merge", "revert", name); assertThat(recorded()).isEmpty();
+    cluster.ok("merge", "revert", name);
+    assertThat(recorded()).isEmpty();
     api.await(api.createBranch(name, false, null), _ -> {});
   }
 
@@ -267,7 +270,11 @@ run("ALTER TABLE @ DROP n", NEXT);
     run(WRITE, RAN);
     assertNotRecorded();
 
-api.approveMerge(name, null); assertRefused("not the one that its request showed", "merge", "apply", name); assertLeavesRows("merge", "request", name); assertNotRecorded(); }
+    api.approveMerge(name, null);
+    assertRefused("not the one that its request showed", "merge", "apply", name);
+    assertLeavesRows("merge", "request", name);
+    assertNotRecorded();
+  }
 
   @Test
   void aHistoryOfAnotherNameIsLeftAsideOnceTheRequestNamesIt() throws SQLException {
@@ -285,11 +292,16 @@ api.approveMerge(name, null); assertRefused("not the one that its request showed
         .hasMessageContaining("rows of " + name);
   }
 
-@Test void aHistoryOfAnotherNameThatNoRequestNamedIsNotRecorded() throws SQLException {
-run(ADD); assertPasses(); run(WRITE, LOGGED); apply();
+  @Test
+  void aHistoryOfAnotherNameThatNoRequestNamedIsNotRecorded() throws SQLException {
+    run(ADD);
+    assertPasses();
+    run(WRITE, LOGGED);
+    apply();
 
-assertRefused("--history-table our_log", "record-migrations", name, "--table", "our_log");
-assertThat(cluster.query(PRODUCTION, "SELECT * FROM our_log")).isEmpty(); }
+    assertRefused("--history-table our_log", "record-migrations", name, "--table", "our_log");
+    assertThat(cluster.query(PRODUCTION, "SELECT * FROM our_log")).isEmpty();
+  }
 
   @Test
   void aResetThatKeepsAHistoryOfAnotherNameForgetsNoRows() throws SQLException {
@@ -311,7 +323,9 @@ assertThat(cluster.query(PRODUCTION, "SELECT * FROM our_log")).isEmpty(); }
 
     run(LOGGED);
 
-    api.approveMerge(name, null); assertRefused("not the one that its request showed", "merge", "apply", name); assertLeavesRows("merge", "request", name, "--history-table", "our_log");
+    api.approveMerge(name, null);
+    assertRefused("not the one that its request showed", "merge", "apply", name);
+    assertLeavesRows("merge", "request", name, "--history-table", "our_log");
   }
 
   @Test
@@ -329,7 +343,10 @@ assertThat(cluster.query(PRODUCTION, "SELECT * FROM our_log")).isEmpty(); }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aHistoryThatTestsEmptiedIsNeitherMergedNorRecorded(boolean merged) throws SQLException { on(PRODUCTION, RAN); rebase(); run(ADD, NEXT);
+  void aHistoryThatTestsEmptiedIsNeitherMergedNorRecorded(boolean merged) throws SQLException {
+    on(PRODUCTION, RAN);
+    rebase();
+    run(ADD, NEXT);
     assertPasses();
     if (merged) {
       apply();
@@ -362,9 +379,10 @@ assertThat(cluster.query(PRODUCTION, "SELECT * FROM our_log")).isEmpty(); }
     api.await(api.dropBranch(other), _ -> {});
 
     assertThat(cluster.run("merge", "apply", name).exitCode()).isEqualTo(3);
-String reason = shared ? "run it on a new branch" : "different migrations";
-assertRefused(reason, "branch", "rebase", name);
-assertRefused(reason, "merge", "request", name); }
+    String reason = shared ? "run it on a new branch" : "different migrations";
+    assertRefused(reason, "branch", "rebase", name);
+    assertRefused(reason, "merge", "request", name);
+  }
 
   @Test
   void aMigrationRenamesAContentTypeInProductionAndCannotDeleteOne() throws SQLException {
@@ -386,7 +404,8 @@ assertRefused(reason, "merge", "request", name); }
     apply();
 
     assertThat(cluster.query(PRODUCTION, "SELECT model FROM django_content_type"))
-        .containsExactlyInAnyOrder(name, "new"); }
+        .containsExactlyInAnyOrder(name, "new");
+  }
 
   @Test
   void aHistoryWithoutAKeyIsRecordedOnce() throws SQLException {
@@ -407,9 +426,9 @@ assertRefused(reason, "merge", "request", name); }
     withHistory("version bigint PRIMARY KEY, dirty boolean", "2");
     run(ADD, "TRUNCATE @_at", "INSERT INTO @_at VALUES (3)");
     on(PRODUCTION, "TRUNCATE @_at", "INSERT INTO @_at VALUES (1)");
-    
 
-assertRefused("run it on a new branch", "merge", "request", name, "--history-table", name + "_at");
+    assertRefused(
+        "run it on a new branch", "merge", "request", name, "--history-table", name + "_at");
   }
 
   private void withHistory(String columns, String row) throws SQLException {
@@ -418,11 +437,19 @@ assertRefused("run it on a new branch", "merge", "request", name, "--history-tab
     cluster.ok("branch", "wait", name);
   }
 
-  private void assertLeavesRows(String... command) { assertThat(refusalOf(command)).contains("rows of " + name, "--without-rows"); }
+  private void assertLeavesRows(String... command) {
+    assertThat(refusalOf(command)).contains("rows of " + name, "--without-rows");
+  }
 
-private static void assertRefused(String reason, String... command) { assertThat(refusalOf(command)).contains(reason); }
+  private static void assertRefused(String reason, String... command) {
+    assertThat(refusalOf(command)).contains(reason);
+  }
 
-private static String refusalOf(String... command) { var outcome = cluster.run(command); assertThat(outcome.exitCode()).isEqualTo(3); return outcome.json().get("message").asText(); }
+  private static String refusalOf(String... command) {
+    var outcome = cluster.run(command);
+    assertThat(outcome.exitCode()).isEqualTo(3);
+    return outcome.json().get("message").asText();
+  }
 
   private void copy(String target, String rows) throws Exception {
     try (Connection connection = cluster.connect(name)) {
@@ -449,7 +476,8 @@ private static String refusalOf(String... command) { var outcome = cluster.run(c
   }
 
   private void assertNotRecorded() throws SQLException {
-    assertRefused("no merge has carried", "record-migrations", name); assertThat(recorded()).isEmpty();
+    assertRefused("no merge has carried", "record-migrations", name);
+    assertThat(recorded()).isEmpty();
   }
 
   private List<String> recorded() throws SQLException {

@@ -205,7 +205,7 @@ class MergeRequestTest {
   }
 
   @Test
-  void twoBranchesRecordTheirHistoriesSideBySideAndOnlyOnce() throws Exception {
+  void twoBranchesMergeTheirHistoriesSideBySideAndNoRowOfATest() throws Exception {
     cluster.execute(
         PRODUCTION,
         "CREATE TABLE knex_migrations (id serial PRIMARY KEY, name text, at timestamptz)",
@@ -221,25 +221,23 @@ class MergeRequestTest {
           name,
           "CREATE TABLE " + name + " (id int PRIMARY KEY)",
           "INSERT INTO knex_migrations (name, at) VALUES ('" + name + " it''s \\ {x}', now())",
-          "DELETE FROM knex_migrations WHERE name = 'undone'",
           "INSERT INTO flyway_schema_history VALUES (1, '" + name + "')",
-          "TRUNCATE schema_migrations; INSERT INTO schema_migrations VALUES (%s, false)"
-              .formatted(name.substring(1)),
           "INSERT INTO \"My log\" VALUES ('" + name + "')");
     }
+    cluster.execute(
+        "h3",
+        "DELETE FROM knex_migrations WHERE name = 'undone'",
+        "TRUNCATE schema_migrations; INSERT INTO schema_migrations VALUES (3, false)");
     assertThat(cluster.run("record-migrations", "h2").exitCode()).isEqualTo(3);
     for (String name : List.of("h2", "h3")) {
       cluster.ok("merge", "request", name, "--history-table", "My log");
       cluster.execute(name, "INSERT INTO migrations VALUES (1, 'stork')");
       api.approveMerge(name, null);
-      assertThat(cluster.run("merge", "apply", name).errors())
-          .contains("anabranch record-migrations " + name);
-      assertThat(cluster.ok("record-migrations", name, "--table", "My log").get("statements"))
-          .isNotEmpty();
+      cluster.ok("merge", "apply", name);
     }
     for (String name : List.of("h2", "h3")) {
       assertThat(cluster.ok("record-migrations", name, "--table", "My log").get("statements"))
-          .isEmpty();
+          .isNotEmpty();
     }
     assertThat(
             cluster.query(

@@ -299,7 +299,10 @@ public final class HistoryCourier {
             schema);
   }
 
-  /** Tools take the highest id for the latest migration, and a new lease lies above every other. */
+  /**
+   * Tools take the highest id for the latest migration, and a new lease lies above every other.
+   * Gateways leave their lower blocks at their next look, as after a setval.
+   */
   private List<Long> draw(Counter counter, long above, int count) {
     long floor =
         Math.max(
@@ -314,6 +317,7 @@ public final class HistoryCourier {
         LongStream.range(0, count)
             .mapToObj(i -> counter.valueAt(first + i * counter.stride()))
             .toList();
+    lease(counter.idOfNote(), counter.countPast(first + count * counter.stride()), 0);
     if (counter.isSequence()) {
       lease(Sequence.idOfHighest(counter.id()), values.getLast() + 1, 0);
     }

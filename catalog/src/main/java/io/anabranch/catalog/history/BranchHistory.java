@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What a branch has done to migration tools' tables since its base. */
 public final class BranchHistory {
@@ -49,11 +50,15 @@ public final class BranchHistory {
           .map(RowChange::after)
           .filter(Objects::nonNull)
           .forEach(row -> types.add(table, table.decode(row)));
+      List<Edit> given =
+          merged.stream()
+              .filter(edit -> edit.table().equals(held.table().name()) && edit.changesRow())
+              .toList();
       List<Edit> own =
           table.isRefilled()
               ? refills(table, base, held.own(), types)
-              : listings(table, base, held.own());
-      List<Edit> left = unmerged(table, own, merged);
+              : listings(table, base, held.own(), given);
+      List<Edit> left = unmerged(table, own, given);
       if (left.size() < own.size()) {
         partlyMerged.add(held.table().name());
       }
@@ -124,17 +129,18 @@ public final class BranchHistory {
     return added.stream().sorted(table.order()).map(row -> new Edit(name, null, row)).toList();
   }
 
-  private static List<Edit> listings(ToolTable table, List<Row> base, List<RowChange> own) {
+  private static List<Edit> listings(
+      ToolTable table, List<Row> base, List<RowChange> own, List<Edit> merged) {
     String name = table.table().name();
     List<Edit> edits = new ArrayList<>();
     List<Row> added = new ArrayList<>();
     Set<Row> kept = new HashSet<>(base);
     for (RowChange change : own) {
-      // Only a history that is still fed can have lost the row that a write found.
+
       Row before =
           change.before() != null
               ? table.decode(change.before())
-              : change.foundRow() ? table.decodeKey(change.key()) : null;
+              : change.foundRow() ? lost(table.decodeKey(change.key()), merged) : null;
       Row after = change.after() == null ? null : table.decode(change.after());
       kept.remove(before);
       if (before != null && after != null && table.name(before).equals(table.name(after))) {
@@ -158,13 +164,21 @@ public final class BranchHistory {
     return edits;
   }
 
+  /**
+   * A history that is still fed loses the row that a write found, if only by the branch's merge.
+   */
+  private static Row lost(Row key, List<Edit> merged) {
+    return merged.stream()
+        .flatMap(edit -> Stream.ofNullable(edit.before()))
+        .filter(row -> row.cells().containsAll(key.cells()))
+        .findFirst()
+        .orElse(key);
+  }
+
   /** Leaves out each migration that stands as the branch's own merge has left it. */
   private static List<Edit> unmerged(ToolTable table, List<Edit> own, List<Edit> merged) {
-    var theirs =
-        HistoryMerge.byName(
-            table,
-            merged.stream().filter(edit -> edit.table().equals(table.table().name())).toList());
-    var ours = HistoryMerge.byName(table, own);
+    var theirs = HistoryMerge.byName(table, merged);
+    var ours = HistoryMerge.byName(table, own.stream().filter(Edit::changesRow).toList());
     return own.stream()
         .filter(edit -> {
           List<Optional<String>> name = HistoryMerge.nameOf(table, edit);

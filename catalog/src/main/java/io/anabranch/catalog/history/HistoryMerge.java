@@ -242,9 +242,15 @@ public final class HistoryMerge {
 
   /** A tool that chose its migrations before a rebase may run one that the rebase has brought. */
   private static boolean runsAgain(ToolTable table, List<Edit> edits) {
-    Optional<Row> last = afters(edits.stream().filter(edit -> edit.before() != null).toList()).stream().max(table.order());
-Optional<Row> next = afters(edits.stream().filter(edit -> edit.before() == null).toList()).stream().findFirst();
-return last.isPresent() && next.isPresent() && table.repeats(last.orElseThrow(), next.orElseThrow()); }
+    Optional<Row> last =
+        afters(edits.stream().filter(edit -> edit.before() != null).toList()).stream()
+            .max(table.order());
+    Optional<Row> next =
+        afters(edits.stream().filter(edit -> edit.before() == null).toList()).stream().findFirst();
+    return last.isPresent()
+        && next.isPresent()
+        && table.repeats(last.orElseThrow(), next.orElseThrow());
+  }
 
   private static List<String> shown(ToolTable table, List<Row> rows) {
     return rows.stream()

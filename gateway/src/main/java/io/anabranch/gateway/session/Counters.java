@@ -28,9 +28,6 @@ public final class Counters {
   /** It allows for timers that run at different rates. */
   private static final Duration SURELY_EXPIRED = GOOD_FOR.plusMillis(200);
 
-  /** What is added to a counter's id for the id of its note, which is a counter too. */
-  private static final long NOTE_OF_SETVAL = 1L << 41;
-
   private static final long SMALLEST_BLOCK = 32;
   private static final long LARGEST_BLOCK = 1 << 16;
   private static final long BUSY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -144,7 +141,7 @@ public final class Counters {
     if (position <= floor) {
       return false;
     }
-    cluster.database(database).lease(counter.id() + NOTE_OF_SETVAL, counter.countPast(position), 0);
+    cluster.database(database).lease(counter.idOfNote(), counter.countPast(position), 0);
     return true;
   }
 
@@ -258,8 +255,7 @@ public final class Counters {
     long heardBefore = heardOf(key);
     long set =
         key.counter()
-            .positionOf(
-                cluster.database(key.database()).counter(key.counter().id() + NOTE_OF_SETVAL));
+            .positionOf(cluster.database(key.database()).counter(key.counter().idOfNote()));
     long stride = key.counter().stride();
     synchronized (block) {
       if (set > block.next) {

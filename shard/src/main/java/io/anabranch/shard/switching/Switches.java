@@ -223,16 +223,13 @@ public final class Switches {
     }
     var done = new CompletableFuture<Void>();
     arming.put(id, done);
-long rows = scanned(key, readiness.progress(key, Phase.READY, null, 0)).rowsTotal();
+    long rows = scanned(key, readiness.progress(key, Phase.READY, null, 0)).rowsTotal();
     Attempt attempt = gates.start(id, record, request.attempt());
     Cargo cargo = request.cargo();
     return (cargo == null
             ? CompletableFuture.<Void>completedFuture(null)
             : attempt.load(cargoes, record, cargo))
-        .thenCompose(_ ->
-            attempt.arm(
-rows,
-                () -> searches.forAttempt(key)))
+        .thenCompose(_ -> attempt.arm(rows, () -> searches.forAttempt(key)))
         .whenComplete((_, _) -> {
           arming.remove(id);
           term.later(() -> done.complete(null));

@@ -79,6 +79,8 @@ class MigrationHistoryTest extends MigrationCase {
     branch("older");
     cluster.execute(branch("strict"), "ALTER TABLE invoices ALTER po SET NOT NULL", ran("strict"));
     release("strict");
+    // A gateway trusts its block of ids for two seconds.
+    Thread.sleep(2200);
     cluster.execute(PRODUCTION, ran("by hand"));
     api.waitForBranch("older");
     migrate("older", "memo");
@@ -357,6 +359,25 @@ class MigrationHistoryTest extends MigrationCase {
     api.waitForBranch("named");
     assertThat(cluster.query("named", "SELECT * FROM ours")).containsExactly("n");
     assertThat(cluster.query(PRODUCTION, "SELECT * FROM ours")).containsExactlyInAnyOrder("n", "m");
+  }
+
+  @Test
+  void aHistoryThatIsStillFedMergesARollbackAndIsPinnedByThat() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        "CREATE TABLE steps (id serial PRIMARY KEY, name text)",
+        "INSERT INTO steps (name) VALUES ('base'), ('undone')");
+    cluster.execute(
+        branch("fed"),
+        "DELETE FROM steps WHERE name = 'undone'",
+        "INSERT INTO steps (name) VALUES ('new')");
+    cluster.ok("merge", "request", "fed", "--history-table", "steps");
+    assertThat(merge("fed").warnings()).noneMatch(text -> text.startsWith(MergeStatus.NOT_ADOPTED));
+    cluster.execute(PRODUCTION, "INSERT INTO steps (name) VALUES ('later')");
+    api.waitForBranch("fed");
+    assertThat(cluster.query("fed", "SELECT name FROM steps ORDER BY id"))
+        .containsExactly("base", "new");
   }
 
   @Test

@@ -72,9 +72,9 @@ class MigrationSessionsTest {
             "ALTER TABLE @ ADD COLUMN cents bigint NOT NULL DEFAULT 0",
             update,
             "ALTER TABLE @ DROP COLUMN n",
-            "ALTER TABLE @ RENAME COLUMN cents TO n");
-    assertThat(api.diff(name).ownRows())
-        .containsExactly(new MergeStatus.OwnRows("django_migrations", 1));
+            "ALTER TABLE @ RENAME COLUMN cents TO n",
+            "INSERT INTO django_migrations (name) VALUES ('@')");
+    assertThat(api.diff(name).ownRows()).isEmpty();
     onProduction("UPDATE @ SET n = 7 WHERE id = 1", "UPDATE @ SET s = 'free' WHERE id = 2");
     cluster.killAll();
     cluster.up();
