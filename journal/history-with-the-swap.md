@@ -33,7 +33,8 @@ They will need a narrower gate than "nobody else writes this table".
 ## One rule for conflicts
 
 For each migration that a branch has touched, production must hold just the rows that the branch started from. Alembic's and golang-migrate's rows all count as one migration. The same rule, with
-before and after exchanged, is the revert. It needs no base in the catalog, no times, and no memory of other merges.
+before and after exchanged, is the revert. It needs no base in the catalog, and no times. Rows alone miss one case: Rails lists a migration that production has undone and run again just as before, so a late undo of it would drop
+the old column and leave the new. So the names in the merges since the base count too.
 
 We first meant to let Alembic's independent heads merge side by side. A merge revision can run a third head that the other side has run too, and the rows do not show that. So any two moves conflict.
 

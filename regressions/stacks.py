@@ -1,5 +1,19 @@
 """A cluster with a table `t` and a history of numbered migrations, for scripts about branches that share some."""
-from lib import Cluster
+from lib import Bug, Cluster
+
+
+def or_a_new_branch(main):
+    """Takes the one documented refusal for right: both sides have run or undone the same migration."""
+
+    def script():
+        try:
+            main()
+        except (Bug, RuntimeError) as stop:
+            if "both sides have run or undone" not in str(stop) and "both sides have moved" not in str(stop):
+                raise
+            print("refused:", stop)
+
+    return script
 
 
 class Stack:
@@ -24,7 +38,7 @@ class Stack:
         self.cluster.branch(branch, "SET anabranch.migration = on", *due)
 
     def release(self, branch):
-        """Merges and records a branch, and gives nothing if a step refuses."""
+        """Merges a branch, checks its history, and gives nothing if a step refuses."""
         for step in ["merge", "request"], ["merge", "approve"], ["merge", "apply"], ["record-migrations"]:
             code, answer = self.cluster.cli(*step, branch)
             if code == 3:

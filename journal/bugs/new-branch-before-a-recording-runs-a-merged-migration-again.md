@@ -11,3 +11,5 @@ Found by independent model-run testing of f45e0d7d, and b42ca4f9 did the same. A
 **What stays.** By reading, a branch that is rebased between a merge and its recording can still do it. Nothing stored tells it from a stacked branch that ran the shared migration before the rebase. Nor does this refuse any other repeated edit.
 
 **Tests.** `MigrationToolsTest.aMergeIsRecordedBeforeItsMigrationsCouldRunAgain`, and the script of this name.
+
+**In 0.6.0.** The gap and its guard are gone: [the history commits with the swap](../history-with-the-swap.md).

@@ -5,11 +5,13 @@ Trigger: two stacked branches each run the changeset `tax`, so their rows have d
 2. A third branch rolls `tax` back in production. A fourth, stacked like the second, is then merged and recorded.
    Right: that is refused, or leaves `tax` out.
 In the control all rows have one `deployment_id`.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
+from stacks import or_a_new_branch
 
 
 def changeset(name, deployment):
@@ -46,4 +48,4 @@ def main():
     expect((again, listed, column), (0, [], []), "the repeated recording's exit code, and tax's row and column")
 
 
-run(main)
+run(or_a_new_branch(main))

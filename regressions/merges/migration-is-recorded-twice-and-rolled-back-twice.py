@@ -4,11 +4,13 @@ Trigger: two stacked pull requests. The first has 002_cents (price * 100), the s
 merged and recorded. A third branch rolls the last batch back, and is merged.
 Right: the history names 002_cents once, and the rollback gives the old price back. The control leaves the first branch out.
 `latest` and `rollback` do what `knex migrate:latest` and `knex migrate:rollback` do.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
+from stacks import or_a_new_branch
 
 
 CENTS = "ALTER TABLE prices ALTER price TYPE bigint USING price "
@@ -65,4 +67,4 @@ def main():
     )
 
 
-run(main)
+run(or_a_new_branch(main))

@@ -4,7 +4,7 @@ Trigger: a branch exists, and another merges and records Django's migration 3, w
 away. On the older branch Django skips 3, finds no index, and sends no statement for it.
 Right: production has no index, or a command refuses. In the control the branch is rebased first.
 
-Status: open, unchecked
+Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 from shop import Shop

@@ -26,6 +26,7 @@ def record():
     assert CONTROL or "verify-full" in cluster.must("url", "production")["url"]
     cluster.sql("production", "CREATE TABLE sequelizemeta (name text PRIMARY KEY)")
     cluster.branch("tax", "INSERT INTO sequelizemeta VALUES ('tax')")
+    cluster.merge("tax")
     code, answer = cluster.cli("record-migrations", "tax")
     expect(code, 0, f"the exit code, with {answer}")
     expect(cluster.sql("production", "SELECT name FROM sequelizemeta"), [("tax",)], "production's history")

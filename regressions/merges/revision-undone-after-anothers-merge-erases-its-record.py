@@ -2,10 +2,12 @@
 
 Trigger: `tax` is merged. An older branch then upgrades to tax, downgrades, and upgrades to its sibling `memo`. Both are recorded.
 Right: production, which has the column tax, still lists tax. In the control the branch does that before the merge, and is refused.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
+from stacks import or_a_new_branch
 
 
 def stamp(old, new):
@@ -38,4 +40,4 @@ def main():
     expect(("tax",) in listed, True, f"after exit {code}, whether production's heads {listed} include tax")
 
 
-run(main)
+run(or_a_new_branch(main))

@@ -2,10 +2,12 @@
 
 Trigger: version 2 made a table. A branch runs 3. The tool rolls 2 back on production, which takes that DDL since the table is empty.
 Right: the recording exits 3, as it does after a rollback through a branch. In the control nothing is rolled back.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
+from stacks import or_a_new_branch
 
 
 def version(number):
@@ -35,4 +37,4 @@ def main():
     )
 
 
-run(main)
+run(or_a_new_branch(main))

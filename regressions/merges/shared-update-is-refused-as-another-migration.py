@@ -1,9 +1,9 @@
-"""A migration that two branches share runs once, and both merge. On 0.4.0 they did.
+"""A migration that two branches share runs once, and the later ones merge from a new branch.
 
 Trigger: both branches run migration 1, an UPDATE, and each has one more of its own on something else. The control leaves
-the lower's out. Right: the second branch merges too, and the UPDATE has run once.
+the lower's out. Right: the second is told to use a new branch, which merges, and the UPDATE has run once.
 
-Status: open, unchecked
+Status: fixed
 """
 from lib import CONTROL, expect, run
 from stacks import Stack
@@ -19,7 +19,10 @@ def main():
     stack = Stack(MIGRATIONS)
     stack.migrate("lower", *([1] if CONTROL else [1, 3])), stack.migrate("upper", 1, 2)
     assert stack.release("lower")
-    expect(stack.release("upper"), True, "whether the second branch merged")
+    code, answer = stack.cluster.cli("merge", "request", "upper")
+    expect((code, "run it on a new branch" in str(answer)), (3, True), f"the refusal, {answer}")
+    stack.migrate("anew", 1, 2)
+    expect(stack.release("anew"), True, "whether the new branch merged")
     expect(stack.cluster.sql("production", "SELECT a, note FROM t"), [(1000, None)], "the row")
 
 

@@ -3,6 +3,7 @@
 Trigger: two branches share migration 2, which adds a field. One then adds a field of its own and removes it again, and
 merges. The other has only added a field to another model. In the control the first keeps its field.
 Right: the other merges too.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
@@ -10,6 +11,7 @@ import os
 
 from lib import CONTROL, Cluster, expect, run
 from shop import Shop
+from stacks import or_a_new_branch
 
 ADD = "AddField('%s', '%s', models.IntegerField(null=True))"
 
@@ -33,4 +35,4 @@ def main():
     expect(cluster.sql("production", "SELECT shared, note FROM shop_invoice, shop_client"), [], "the rows")
 
 
-run(main)
+run(or_a_new_branch(main))

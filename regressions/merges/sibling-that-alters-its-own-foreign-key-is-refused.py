@@ -3,6 +3,7 @@
 Trigger: two branches share migration 2, and the first merges with one more. The second adds a foreign key, and renames
 that field in its next migration, for which Django drops the key and adds it again. The control's field is an integer.
 Right: the second merges too.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
@@ -10,6 +11,7 @@ import os
 
 from lib import CONTROL, Cluster, expect, run
 from shop import Shop
+from stacks import or_a_new_branch
 
 ADD = "AddField('%s', '%s', models.IntegerField(null=True))"
 
@@ -35,4 +37,4 @@ def main():
     expect(len(keys), 0 if CONTROL else 1, f"the number of foreign keys, {keys}")
 
 
-run(main)
+run(or_a_new_branch(main))

@@ -2,10 +2,12 @@
 
 Alembic keeps only its head. A stacked branch runs revision 1, which has an UPDATE, and then revision 2. Once the lower
 branch has merged revision 1, the request is refused as if that were another migration. 0.4.0 merged and recorded it.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
+from stacks import or_a_new_branch
 
 HEAD = "UPDATE alembic_version SET version_num = '%d' WHERE version_num = '%d'"
 FIRST = ("ALTER TABLE t ADD w int; " if CONTROL else "UPDATE t SET v = v * 100; ") + HEAD % (1, 0)
@@ -31,4 +33,4 @@ def main():
     expect(cluster.sql("production", "SELECT * FROM alembic_version"), [("2",)], "the head")
 
 
-run(main)
+run(or_a_new_branch(main))

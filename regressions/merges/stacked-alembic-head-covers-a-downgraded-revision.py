@@ -3,11 +3,13 @@
 Trigger: `memo` is stacked on Alembic's revision `tax`. `tax` is merged and recorded, and `memo` is rebased. A third branch
 downgrades `tax`, and is merged and recorded. `memo` is rebased again, merged and recorded.
 Right: that is refused, since the head `memo` says that `tax` has run. In the control `tax` is not downgraded.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
+from stacks import or_a_new_branch
 
 
 def stamp(old, new):
@@ -45,4 +47,4 @@ def main():
     expect(listed, present, "whether production's head says that tax has run")
 
 
-run(main)
+run(or_a_new_branch(main))

@@ -4,6 +4,7 @@ Trigger: two stacked branches share the migration `tax`. The first is merged, th
 The second is then merged, which brings only its own `memo`, and recorded. With the argument `empty`, the upper branch is merged
 first, the lower one's merge is empty, the upper one is reverted, and the lower one is recorded.
 Right: a refusal, or a history without `tax`. Here it exits 0 and lists `tax`, so no tool will ever add that column. The control does not revert.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
@@ -11,6 +12,7 @@ Status: fixed
 import sys
 
 from lib import CONTROL, Bug, Cluster, run
+from stacks import or_a_new_branch
 
 
 def main():
@@ -41,4 +43,4 @@ def main():
         raise Bug(f"production lists tax and lacks the column; record-migrations exited {code}: {answer}")
 
 
-run(main)
+run(or_a_new_branch(main))

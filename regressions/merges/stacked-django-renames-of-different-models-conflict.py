@@ -2,11 +2,13 @@
 
 Trigger: the lower branch renames Invoice. The upper runs that migration, and one that renames Client. In the control
 its second migration adds a field. Right: both merge, and production's content types have the new names.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 from shop import Shop
+from stacks import or_a_new_branch
 
 
 def main():
@@ -25,4 +27,4 @@ def main():
     expect(models, [("bill",), ("client" if CONTROL else "buyer",)], "the content types")
 
 
-run(main)
+run(or_a_new_branch(main))

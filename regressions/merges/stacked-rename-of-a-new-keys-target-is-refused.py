@@ -3,11 +3,13 @@
 Trigger: the lower branch adds a foreign key from Invoice to Client. The upper runs that migration, and one that renames
 Client, for which Django drops the key and adds it again. In the control the shared field is a plain integer.
 Right: both merge, and production has one foreign key.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
-Status: open, unchecked
+Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 from shop import Shop
+from stacks import or_a_new_branch
 
 
 def main():
@@ -26,4 +28,4 @@ def main():
     expect(len(keys), 0 if CONTROL else 1, f"the number of foreign keys, {keys}")
 
 
-run(main)
+run(or_a_new_branch(main))

@@ -4,7 +4,7 @@ Trigger: Alembic runs two revisions in one transaction, and the second drops all
 merges the first. The control gives each a transaction.
 Right: production does not get the second revision's new column without its drop.
 
-Status: open, unchecked
+Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 

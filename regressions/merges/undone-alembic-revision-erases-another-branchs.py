@@ -3,11 +3,13 @@
 Trigger: a branch upgrades to Alembic's revision `tax`, downgrades, and upgrades to `memo`, a sibling of `tax`.
 Another branch's `tax` is merged and recorded. Then `memo` is merged and recorded.
 Right: production, which has the column `tax`, still lists `tax`. In the control the branch never tried `tax`, and is refused.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
+from stacks import or_a_new_branch
 
 
 def stamp(old, new):
@@ -42,4 +44,4 @@ def main():
     expect(("tax",) in listed, True, f"whether production's heads {listed} include tax")
 
 
-run(main)
+run(or_a_new_branch(main))

@@ -4,11 +4,13 @@ Trigger: with golang-migrate, a branch runs versions 2 and 3, and takes 3 back w
 and is merged and recorded. Then the first is merged and recorded. The statements are the tool's.
 Right: production stays at version 3, whose column it has. Instead the command exits 0 and sets it back to 2, so the next
 `migrate up` runs 3 a second time. With `control` the first branch never ran 3.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
+from stacks import or_a_new_branch
 
 
 def step(version, ddl):
@@ -39,4 +41,4 @@ def main():
     expect(cluster.sql("production", "SELECT version FROM schema_migrations"), [(3,)], "production's version")
 
 
-run(main)
+run(or_a_new_branch(main))

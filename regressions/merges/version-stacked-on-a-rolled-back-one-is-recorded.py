@@ -3,11 +3,13 @@
 Trigger: production is at golang-migrate's version 2, and a branch runs 3. Another rolls 2 back, and is merged and recorded.
 Then the first is merged and recorded.
 Right: it is refused, since version 3 would make the tool skip 2 for good. In the control nothing is rolled back.
+Since 0.6.0 it is also right to be told to run the migration on a new branch.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
+from stacks import or_a_new_branch
 
 
 def migration(edit, version):
@@ -36,4 +38,4 @@ def main():
     expect((code, version), (0, [(3,)]) if CONTROL else (3, [(1,)]), "the exit code and production's version")
 
 
-run(main)
+run(or_a_new_branch(main))

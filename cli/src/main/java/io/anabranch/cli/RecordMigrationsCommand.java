@@ -48,6 +48,13 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
           "no merge has carried this history of %1$s:\n%2$s;\nRun: anabranch merge request %1$s"
               .formatted(branch, String.join(";\n", history.unrecorded())));
     }
+    for (String table : history.discarded()) {
+      if (tables.contains(table) || history.tables().contains(table)) {
+        throw refused(
+            "a reset of %s discarded its history in %s; mark its migrations as run in production, with your tool or by hand"
+                .formatted(branch, table));
+      }
+    }
     Diff diff = client.diff(branch);
     if (Stream.concat(
             diff.changes().stream().map(Diff.Change::object),

@@ -95,11 +95,14 @@ public final class HistoryCourier {
     return state.mergesOf(branch.id()).stream()
         .filter(
             merge -> merge.state() == State.MERGED || state.tasks().containsKey(merge.adoptionId()))
-        .filter(merge ->
-            merge.migrations().onto() != null
-                && merge.migrations().onto() >= branch.definition().baseVersion())
+        .filter(merge -> isAfterBase(merge, branch))
         .flatMap(merge -> merge.review().script().edits().stream())
         .toList();
+  }
+
+  private static boolean isAfterBase(Merge merge, Branch branch) {
+    Long onto = merge.migrations().onto();
+    return onto != null && onto >= branch.definition().baseVersion();
   }
 
   /** Returns the script for a review, or throws {@link Stopped} if no merge can carry it. */
@@ -174,7 +177,15 @@ public final class HistoryCourier {
             .filter(edit -> change.isPresent() || present.findTable(edit.table()).isPresent())
             .toList();
     SchemaChange made = change.orElse(SchemaChange.NONE);
-    return HistoryMerge.of(judged, under(production, judged, made), present, made).conflicts();
+    List<HistoryScript.Edit> since =
+        state.merges().values().stream()
+            .filter(merge ->
+                merge.state() == State.MERGED
+                    && !merge.branch().equals(branch.id())
+                    && isAfterBase(merge, branch))
+            .flatMap(merge -> merge.migrations().appliedEdits().stream())
+            .toList();
+    return HistoryMerge.of(judged, under(production, judged, made), present, made).conflicts(since);
   }
 
   /** Returns whether production lists just what a script would, as after a recording by 0.5.0. */

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * migration that the edits touch, production must hold just the rows that they started from.
  */
 public final class HistoryMerge {
+  private static final String ADVICE = "run it on a new branch";
+
   /** What the edits come to in one table. The new rows still have the branch's serial values. */
   static final class Outcome {
     final ToolTable table;
@@ -101,6 +103,31 @@ public final class HistoryMerge {
     return conflicts;
   }
 
+  /**
+   * Adds the migrations that merges since the branch's base have undone and run again, or run and
+   * undone. Their rows may be as they were, while the schema's objects are others.
+   */
+  public List<Diff.Conflict> conflicts(List<Edit> since) {
+    List<Diff.Conflict> all = new ArrayList<>(conflicts);
+    outcomes.forEach((name, outcome) -> {
+      ToolTable table = outcome.table;
+      var theirs =
+          byName(
+              table,
+              since.stream()
+                  .filter(edit -> edit.table().equals(name) && !table.isRefilled())
+                  .toList());
+      byName(table, applied.stream().filter(edit -> edit.table().equals(name)).toList())
+          .asMap()
+          .forEach((migration, own) -> {
+            if (theirs.containsKey(migration)) {
+              all.add(conflict(table, List.copyOf(own), befores(List.copyOf(own))));
+            }
+          });
+    });
+    return all;
+  }
+
   /** Returns the edits of the migrations for which production's rows change. */
   public List<Edit> applied() {
     return applied;
@@ -139,12 +166,14 @@ public final class HistoryMerge {
         outcomes.put(name, outcome);
         apply(outcome, own);
       } else if (!ToolTable.isRefilled(name) && !(lenient && target == null)) {
-        conflict(
-            name,
-            List.of(),
-            List.of(),
-            List.of(),
-            "production's table " + name + " is gone, or can no longer take these rows");
+        conflicts.add(
+            new Diff.Conflict(
+                Diff.HISTORY + name,
+                "",
+                "",
+                "",
+                "production's table " + name + " is gone, or can no longer take these rows",
+                ADVICE));
       }
     });
     return this;
@@ -214,7 +243,7 @@ public final class HistoryMerge {
    * Returns whether one migration's edits are to be made, and notes a conflict if they cannot be.
    */
   private boolean isDue(ToolTable table, List<Edit> edits, List<Row> present) {
-    List<Row> before = edits.stream().flatMap(edit -> Stream.ofNullable(edit.before())).toList();
+    List<Row> before = befores(edits);
     List<Row> after = afters(edits);
     if (table.isRefilled()) {
       return before.isEmpty() == present.isEmpty();
@@ -225,18 +254,7 @@ public final class HistoryMerge {
     if (sameRows(table, before, present) && (lenient || !runsAgain(table, edits))) {
       return true;
     }
-    String name = table.table().name();
-    conflict(
-        name,
-        shown(table, before),
-        shown(table, present),
-        shown(table, after),
-        table.keepsOnlyThePresent()
-            ? "both sides have moved the version in " + name
-            : "both sides have run or undone migration "
-                + String.join(
-                    " ",
-                    nameOf(table, edits.getFirst()).stream().flatMap(Optional::stream).toList()));
+    conflicts.add(conflict(table, edits, present));
     return false;
   }
 
@@ -252,29 +270,31 @@ public final class HistoryMerge {
         && table.repeats(last.orElseThrow(), next.orElseThrow());
   }
 
-  private static List<String> shown(ToolTable table, List<Row> rows) {
+  private static String shown(ToolTable table, List<Row> rows) {
     return rows.stream()
         .map(row ->
             table.content(row).stream()
                 .map(cell -> Objects.toString(cell.text(), "NULL"))
                 .collect(Collectors.joining(", ", "(", ")")))
-        .toList();
+        .collect(Collectors.joining(", "));
   }
 
-  private void conflict(
-      String table,
-      List<String> base,
-      List<String> production,
-      List<String> branch,
-      String reason) {
-    conflicts.add(
-        new Diff.Conflict(
-            Diff.HISTORY + table,
-            String.join(", ", base),
-            String.join(", ", production),
-            String.join(", ", branch),
-            reason,
-            "run it on a new branch"));
+  private static Diff.Conflict conflict(ToolTable table, List<Edit> edits, List<Row> present) {
+    String name = table.table().name();
+    String reason =
+        table.keepsOnlyThePresent()
+            ? "both sides have moved the version in " + name
+            : "both sides have run or undone migration "
+                + String.join(
+                    " ",
+                    nameOf(table, edits.getFirst()).stream().flatMap(Optional::stream).toList());
+    return new Diff.Conflict(
+        Diff.HISTORY + name,
+        shown(table, befores(edits)),
+        shown(table, present),
+        shown(table, afters(edits)),
+        reason,
+        ADVICE);
   }
 
   private static void write(Outcome outcome, Edit edit, List<Integer> places) {
@@ -344,6 +364,10 @@ public final class HistoryMerge {
 
   static List<Optional<String>> nameOf(ToolTable table, Edit edit) {
     return table.name(Objects.requireNonNull(edit.after() == null ? edit.before() : edit.after()));
+  }
+
+  private static List<Row> befores(List<Edit> edits) {
+    return edits.stream().flatMap(edit -> Stream.ofNullable(edit.before())).toList();
   }
 
   static List<Row> afters(List<Edit> edits) {

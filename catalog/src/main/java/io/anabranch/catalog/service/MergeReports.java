@@ -160,7 +160,10 @@ final class MergeReports {
             : Lists.transform(merged.review().script().statements(), Diff.Change::sql),
         HistoryCourier.isInProduction(leader.production(), state, own)
             ? List.of()
-            : Lists.transform(own.statements(), Diff.Change::sql));
+            : Lists.transform(own.statements(), Diff.Change::sql),
+        merged == null || merged.review().rows() == null
+            ? List.of()
+            : merged.review().rows().tablesWithLostHistory());
   }
 
   MergeStatus status(long mergeId) {

@@ -234,6 +234,20 @@ class MigrationHistoryTest extends MigrationCase {
   }
 
   @Test
+  void soDoesOneThatProductionHasUndoneAndRunAgain() throws Exception {
+    String[] up = {"ALTER TABLE invoices ADD tax int", "INSERT INTO sequelizemeta VALUES ('tax')"};
+    String[] down = {"ALTER TABLE invoices DROP tax", "DELETE FROM sequelizemeta"};
+    cluster.execute(PRODUCTION, INVOICES, "CREATE TABLE sequelizemeta (name text PRIMARY KEY)");
+    cluster.execute(PRODUCTION, up);
+    cluster.execute(branch("late"), down);
+    cluster.execute(branch("redo"), down);
+    release("redo");
+    cluster.execute("redo", up);
+    release("redo");
+    assertNeedsANewBranch("late");
+  }
+
+  @Test
   void aBranchMayTakeBackWhatItNeverShared() throws Exception {
     cluster.execute(PRODUCTION, INVOICES, HISTORY);
     migrate(branch("trying"), "tax");
