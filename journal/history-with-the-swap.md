@@ -64,3 +64,9 @@ The rank repair, a task that followed every rebase, is gone. A new branch of a d
 - A branch from 0.5.0, or from before an unusual table was first named, is fed that table until its next rebase.
 - An own row that refers to a content type or permission which the branch made keeps the branch's id after the merge. `record-migrations` used to rewrite those.
 - Two different migrations with the same rewrite of a column are still refused by comparing formulas. That is the three-way merge leaving out a twin, and not the gap.
+
+## What became of the tests
+
+The bugs' files name tests of `MigrationToolsTest`, which took 847 s. The real tools are now in five classes on three replicas (`MigrationToolCase`), Django's tables in `ContentTypesTest`, and the rest in `MigrationHistoryTest`.
+About 35 tests held one guard each. Their cases now end in the one refusal or cannot arise, and eight stand for them in `aMigrationThatBothSidesHaveRunNeedsANewBranch`.
+Seventeen scripts that expected a stacked branch to merge, or a refusal only at the recording, also accept that refusal. The script of an interrupted recording went with the step.

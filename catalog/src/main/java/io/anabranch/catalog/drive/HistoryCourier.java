@@ -230,6 +230,7 @@ public final class HistoryCourier {
     if (edits.isEmpty()) {
       return List.of();
     }
+    requireMergeable(state, state.branch(merge.branch()), edits);
     Schema present = state.production().current();
     ToolRows production =
         requireVersion(under(leader.production(), edits, change), present.version());
