@@ -41,6 +41,10 @@ We first meant to let Alembic's independent heads merge side by side. A merge re
 One more case looked like a guard, and is the same rule. A tool lists what is pending, an automatic rebase then brings one of those migrations, and the tool runs it. With serial ids its row is simply a second one.
 So a row that repeats the last of its migration conflicts.
 
+**Wrong at first:** we dropped a write that left a row as it was. The generated test, by somebody who had not written the feature, failed on one seed of 40 with no fault. One branch undid a migration and ran it
+again, another only undid it. The second's `DROP` was left out as a twin, and its `DELETE` committed. Now such a row counts as touched, also across a rebase. And the three-way merge may leave out no edit of a
+branch that has written history: two migrations would be listed for one effect, and a revert of the first would take it from both.
+
 The cost: a stacked branch must migrate again once the lower one has merged. Most of the old guards ended with that advice anyway.
 
 ## Onto a branch
@@ -63,10 +67,9 @@ The rank repair, a task that followed every rebase, is gone. A new branch of a d
 
 - A branch from 0.5.0, or from before an unusual table was first named, is fed that table until its next rebase.
 - An own row that refers to a content type or permission which the branch made keeps the branch's id after the merge. `record-migrations` used to rewrite those.
-- Two different migrations with the same rewrite of a column are still refused by comparing formulas. That is the three-way merge leaving out a twin, and not the gap.
 
 ## What became of the tests
 
 The bugs' files name tests of `MigrationToolsTest`, which took 847 s. The real tools are now in five classes on three replicas (`MigrationToolCase`), Django's tables in `ContentTypesTest`, and the rest in `MigrationHistoryTest`.
 About 35 tests held one guard each. Their cases now end in the one refusal or cannot arise, and eight stand for them in `aMigrationThatBothSidesHaveRunNeedsANewBranch`.
-Seventeen scripts that expected a stacked branch to merge, or a refusal only at the recording, also accept that refusal. The script of an interrupted recording went with the step.
+Sixteen scripts that expected a stacked branch to merge, or a refusal only at the recording, also accept that refusal. The script of an interrupted recording went with the step.

@@ -12,6 +12,7 @@ import io.anabranch.catalog.history.BranchHistory;
 import io.anabranch.catalog.history.HistoryCargo;
 import io.anabranch.catalog.history.HistoryMerge;
 import io.anabranch.catalog.history.Pinnings;
+import io.anabranch.catalog.history.SharedEdits;
 import io.anabranch.catalog.history.ToolRows;
 import io.anabranch.catalog.history.ToolTable;
 import io.anabranch.catalog.state.Branch;
@@ -95,7 +96,7 @@ public final class HistoryCourier {
     return state.mergesOf(branch.id()).stream()
         .filter(
             merge -> merge.state() == State.MERGED || state.tasks().containsKey(merge.adoptionId()))
-        .filter(merge -> isAfterBase(merge, branch))
+        .filter(merge -> isAfterBase(merge, branch) && !merge.changes().isEmpty())
         .flatMap(merge -> merge.review().script().edits().stream())
         .toList();
   }
@@ -169,23 +170,42 @@ public final class HistoryCourier {
       return List.of();
     }
     Schema present = state.production().current();
-    Optional<SchemaChange> change =
-        state.diffIfAny(branch).filter(MergeResult::isClean).map(MergeResult::forProduction);
+    Optional<MergeResult> diff = state.diffIfAny(branch).filter(MergeResult::isClean);
     // Beside a conflict of schemas, nothing tells which tables the merge would make.
     List<HistoryScript.Edit> judged =
         edits.stream()
-            .filter(edit -> change.isPresent() || present.findTable(edit.table()).isPresent())
+            .filter(edit -> diff.isPresent() || present.findTable(edit.table()).isPresent())
             .toList();
-    SchemaChange made = change.orElse(SchemaChange.NONE);
-    List<HistoryScript.Edit> since =
+    SchemaChange made = diff.map(MergeResult::forProduction).orElse(SchemaChange.NONE);
+    List<Merge> missed =
         state.merges().values().stream()
             .filter(merge ->
                 merge.state() == State.MERGED
                     && !merge.branch().equals(branch.id())
                     && isAfterBase(merge, branch))
-            .flatMap(merge -> merge.migrations().appliedEdits().stream())
             .toList();
-    return HistoryMerge.of(judged, under(production, judged, made), present, made).conflicts(since);
+    List<Diff.Conflict> found =
+        HistoryMerge.of(judged, under(production, judged, made), present, made)
+            .conflicts(
+                missed.stream()
+                    .flatMap(merge -> merge.migrations().appliedEdits().stream())
+                    .toList());
+    if (!found.isEmpty() || missed.isEmpty() || diff.isEmpty() || !listsAny(edits)) {
+      return found;
+    }
+    Branch.Definition own = branch.definition();
+    return SharedEdits.find(
+            state.production().at(own.baseVersion()),
+            own.edits(),
+            present,
+            diff.orElseThrow(),
+            tablesOf(state, branch))
+        .stream()
+        .toList();
+  }
+
+  private static boolean listsAny(List<HistoryScript.Edit> edits) {
+    return edits.stream().anyMatch(edit -> !ToolTable.isRefilled(edit.table()));
   }
 
   /** Returns whether production lists just what a script would, as after a recording by 0.5.0. */
@@ -200,7 +220,8 @@ public final class HistoryCourier {
   /** Throws {@link Stopped} if a merge or a rebase would list a migration without its effects. */
   public void requireMergeable(CatalogState state, Branch branch, List<HistoryScript.Edit> edits) {
     requireNone(branch, conflicts(leader.production(), state, branch, edits));
-    if (edits.stream().anyMatch(edit -> edit.changesRow() && !ToolTable.isRefilled(edit.table()))) {
+    // The diff may leave out one step of a rewrite, and keep the rest.
+    if (listsAny(edits)) {
       state
           .diffIfAny(branch)
           .filter(MergeResult::isClean)

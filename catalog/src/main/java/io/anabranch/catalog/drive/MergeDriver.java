@@ -83,7 +83,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch(state));
     SchemaChange change = plan.diff().forProduction();
     requireWithinLimits(leader, state, change);
-    boolean switches = !change.isEmpty() || !review.script().edits().isEmpty();
+    boolean switches = !change.isEmpty() || !review.script().statements().isEmpty();
     if (!switches) {
       history = courier.ofProduction(state, review.historyTables());
     }
@@ -306,7 +306,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     draft.put(merged.with(merge.migrations().swapped(onto, draft.now())));
     draft.audit(
         task.user(), "merge.merged", branch.name(), "production's schema is at version " + version);
-    if (!merge.review().script().edits().isEmpty()) {
+    if (!merge.review().script().statements().isEmpty()) {
       draft.audit(
           task.user(),
           "merge.recorded",

@@ -219,7 +219,7 @@ final class RevertDriver implements SwitchDriver.Owner {
     if (command instanceof Task.RevertMerge) {
       Merge merge = draft.state().merge(command.mergeId());
       draft.put(merge.reverted(report, draft.now()));
-      if (!merge.migrations().appliedEdits().isEmpty()) {
+      if (!merge.review().script().statements().isEmpty()) {
         draft.audit(
             task.user(),
             "merge.unrecorded",

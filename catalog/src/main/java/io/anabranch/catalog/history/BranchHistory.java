@@ -51,9 +51,7 @@ public final class BranchHistory {
           .filter(Objects::nonNull)
           .forEach(row -> types.add(table, table.decode(row)));
       List<Edit> given =
-          merged.stream()
-              .filter(edit -> edit.table().equals(held.table().name()) && edit.changesRow())
-              .toList();
+          merged.stream().filter(edit -> edit.table().equals(held.table().name())).toList();
       List<Edit> own =
           table.isRefilled()
               ? refills(table, base, held.own(), types)
@@ -68,7 +66,7 @@ public final class BranchHistory {
   }
 
   public HistoryScript script() {
-    return statements.isEmpty()
+    return edits.isEmpty()
         ? HistoryScript.NONE
         : new HistoryScript(List.copyOf(edits), List.copyOf(statements));
   }
@@ -178,16 +176,21 @@ public final class BranchHistory {
   /** Leaves out each migration that stands as the branch's own merge has left it. */
   private static List<Edit> unmerged(ToolTable table, List<Edit> own, List<Edit> merged) {
     var theirs = HistoryMerge.byName(table, merged);
-    var ours = HistoryMerge.byName(table, own.stream().filter(Edit::changesRow).toList());
+    var ours = HistoryMerge.byName(table, own);
     return own.stream()
         .filter(edit -> {
           List<Optional<String>> name = HistoryMerge.nameOf(table, edit);
+          List<Edit> given = changing(theirs.get(name));
+          List<Edit> made = changing(ours.get(name));
           return !theirs.containsKey(name)
+              || given.size() != made.size()
               || !HistoryMerge.sameRows(
-                  table,
-                  HistoryMerge.afters(theirs.get(name)),
-                  HistoryMerge.afters(ours.get(name)));
+                  table, HistoryMerge.afters(given), HistoryMerge.afters(made));
         })
         .toList();
+  }
+
+  private static List<Edit> changing(List<Edit> edits) {
+    return edits.stream().filter(Edit::changesRow).toList();
   }
 }

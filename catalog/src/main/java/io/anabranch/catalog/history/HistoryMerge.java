@@ -39,13 +39,17 @@ import org.jspecify.annotations.Nullable;
  * migration that the edits touch, production must hold just the rows that they started from.
  */
 public final class HistoryMerge {
-  private static final String ADVICE = "run it on a new branch";
+  static final String ADVICE = "run it on a new branch";
 
   /** What the edits come to in one table. The new rows still have the branch's serial values. */
   static final class Outcome {
     final ToolTable table;
     final List<Row> present;
     final Set<Integer> deleted = new TreeSet<>();
+
+    /** The places of the rows of migrations that were undone and run again, to the same row. */
+    final Set<Integer> redone = new TreeSet<>();
+
     final List<Row> updated = new ArrayList<>();
     final List<Row> inserted = new ArrayList<>();
 
@@ -225,6 +229,9 @@ public final class HistoryMerge {
               List.copyOf(own),
               places.get(name).stream().map(outcome.present::get).toList())) {
             due.add(name);
+            if (own.stream().noneMatch(Edit::changesRow)) {
+              outcome.redone.addAll(places.get(name));
+            }
           }
         });
     for (Edit edit : edits) {

@@ -176,6 +176,11 @@ public final class Pinnings {
         .outcome(target.table().name())
         .ifPresent(outcome -> {
           var stored = new ToolTable(production.table());
+          for (int place : outcome.redone) {
+            Row row = stored.decodeWithRowId(Objects.requireNonNull(production.rows()).get(place));
+            put.accept(row, false);
+            put.accept(row, true);
+          }
           for (int place : outcome.deleted) {
             put.accept(
                 stored.decodeWithRowId(Objects.requireNonNull(production.rows()).get(place)),

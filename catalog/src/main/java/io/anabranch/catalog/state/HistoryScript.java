@@ -36,8 +36,8 @@ public record HistoryScript(List<Edit> edits, List<Diff.Change> statements) {
   }
 
   /**
-   * One row before and after. If both are the same it is left as it is, and only says what else the
-   * table held for a migration that other edits touch.
+   * One row before and after. If both are the same it is left as it is, and only says what the
+   * table held for a migration that the branch has touched.
    */
   public record Edit(String table, @Nullable Row before, @Nullable Row after) {
     public Edit reversed() {

@@ -65,7 +65,8 @@ class HistorySimulationTest {
           moves
               ? Cluster.moving(world, retention, 3)
               : Cluster.sometimesBuildingAhead(world, retention)) {
-        world.run(Duration.ofMinutes(10), director -> new Team(world, cluster, director).play(moves));
+        world.run(
+            Duration.ofMinutes(10), director -> new Team(world, cluster, director).play(moves));
       }
     }
   }
@@ -97,7 +98,8 @@ class HistorySimulationTest {
       List<CompletableFuture<Boolean>> work =
           IntStream.range(0, DEVELOPERS + (moves ? 1 : 0))
               .mapToObj(n ->
-                  director.spawn("person", () -> n < DEVELOPERS ? develop("dev" + n) : drainANode()))
+                  director.spawn(
+                      "person", () -> n < DEVELOPERS ? develop("dev" + n) : drainANode()))
               .toList();
       work.forEach(director::await);
       faults.stop();
@@ -145,7 +147,8 @@ class HistorySimulationTest {
     private void lookBack() {
       for (int n = 0; !over; n++) {
         String branch = "still" + n;
-        String at = world.chance(0.5) ? Instant.ofEpochMilli(director.epochMillis()).toString() : null;
+        String at =
+            world.chance(0.5) ? Instant.ofEpochMilli(director.epochMillis()).toString() : null;
         pause();
         var request = new Messages.CreateBranch(at == null, null, at);
         if (succeeds(() -> client.finish(client.call(Endpoint.CREATE, branch, request)))) {
@@ -158,7 +161,8 @@ class HistorySimulationTest {
     }
 
     private boolean drainANode() {
-      for (List<Machine> without : List.of(List.of(world.pick(cluster.shardNodes())), List.<Machine>of())) {
+      for (List<Machine> without :
+          List.of(List.of(world.pick(cluster.shardNodes())), List.<Machine>of())) {
         pause();
         MoveSimulationTest.apply(
             world, client, director, MoveSimulationTest.file(cluster, 3, without));
@@ -175,14 +179,18 @@ class HistorySimulationTest {
         do {
           pause();
           edit(branch);
-          if (world.chance(0.3) && succeeds(() -> client.finish(client.call(Endpoint.REBASE, branch)))) {
+          if (world.chance(0.3)
+              && succeeds(() -> client.finish(client.call(Endpoint.REBASE, branch)))) {
             world.count("rebased");
             edit(branch);
           }
           pause();
           if (merge(branch) && world.chance(0.3)) {
             pause();
-            if (succeeds(() -> client.finish(client.call(Endpoint.MERGE_REVERT, branch, Messages.Revert.PLAIN)))) {
+            if (succeeds(
+                () ->
+                    client.finish(
+                        client.call(Endpoint.MERGE_REVERT, branch, Messages.Revert.PLAIN)))) {
               world.count("reverted");
             }
           }
@@ -200,7 +208,11 @@ class HistorySimulationTest {
       if (!listed.isEmpty() && world.chance(0.25)) {
         int n = migrations.isLinear() ? listed.getLast() : world.pick(listed);
         if (!Migrations.rewrites(n)) {
-          onBranch(branch, sql -> migrations.look(sql).listed().contains(n) && sql.run(migrations.down(n)) != null)
+          onBranch(
+                  branch,
+                  sql ->
+                      migrations.look(sql).listed().contains(n)
+                          && sql.run(migrations.down(n)) != null)
               .ifPresent(_ -> world.count("rolled back"));
         }
       } else {

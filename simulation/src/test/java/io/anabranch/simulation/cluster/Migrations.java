@@ -98,8 +98,13 @@ record Migrations(Tool tool) {
             : n % 4 == 2
                 ? "ADD c%d bigint GENERATED ALWAYS AS (id * %d000) STORED"
                 : "ADD c%d bigint DEFAULT %d000";
-    return transaction(n, change.formatted(n, mark(n)), tool.listing.replace("'N'", "'" + n + "'")
-        .replace("VN.", "V" + n + ".").replace("(N ", "(" + n + " "));
+    return transaction(
+        n,
+        change.formatted(n, mark(n)),
+        tool.listing
+            .replace("'N'", "'" + n + "'")
+            .replace("VN.", "V" + n + ".")
+            .replace("(N ", "(" + n + " "));
   }
 
   String down(int n) {

@@ -247,6 +247,34 @@ class MigrationHistoryTest extends MigrationCase {
     assertNeedsANewBranch("late");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"redo", "undo"})
+  void soDoesOneThatIsRedoneToTheSameRowBesideItsUndo(String first) throws Exception {
+    String[] up = {"ALTER TABLE invoices ADD tax int", "INSERT INTO sequelizemeta VALUES ('tax')"};
+    cluster.execute(PRODUCTION, INVOICES, "CREATE TABLE sequelizemeta (name text PRIMARY KEY)");
+    cluster.execute(PRODUCTION, up);
+    for (String name : List.of("redo", "undo")) {
+      cluster.execute(branch(name), "ALTER TABLE invoices DROP tax", "DELETE FROM sequelizemeta");
+    }
+    cluster.execute("redo", up);
+    cluster.execute(PRODUCTION, "INSERT INTO sequelizemeta VALUES ('by hand')");
+    rebase("redo");
+    merge(first);
+    assertNeedsANewBranch(first.equals("redo") ? "undo" : "redo");
+  }
+
+  @Test
+  void twoMigrationsWithTheSameEditAreNotListedForOneEffect() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY);
+    migrate(branch("tax"), "tax");
+    cluster.execute(branch("twin"), "ALTER TABLE invoices ADD tax int, ADD memo int", ran("twin"));
+    release("tax");
+    assertRefused(
+        "the same edit of column invoices.tax; run it on a new branch",
+        () -> api.requestMerge("twin"));
+    assertRefused("run it on a new branch", () -> rebase("twin"));
+  }
+
   @Test
   void aBranchMayTakeBackWhatItNeverShared() throws Exception {
     cluster.execute(PRODUCTION, INVOICES, HISTORY);
@@ -488,7 +516,7 @@ class MigrationHistoryTest extends MigrationCase {
         branch("post"), raise, "INSERT INTO __diesel_schema_migrations VALUES ('0001')");
     merge("shop");
     assertThat(cluster.run("merge", "request", "post").json().toString())
-        .contains("list different migrations");
+        .contains("different migrations", "on a new branch");
   }
 
   @Test
