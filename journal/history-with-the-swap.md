@@ -72,4 +72,4 @@ The rank repair, a task that followed every rebase, is gone. A new branch of a d
 
 The bugs' files name tests of `MigrationToolsTest`, which took 847 s. The real tools are now in five classes on three replicas (`MigrationToolCase`), Django's tables in `ContentTypesTest`, and the rest in `MigrationHistoryTest`.
 About 35 tests held one guard each. Their cases now end in the one refusal or cannot arise, and eight stand for them in `aMigrationThatBothSidesHaveRunNeedsANewBranch`.
-Sixteen scripts that expected a stacked branch to merge, or a refusal only at the recording, also accept that refusal. The script of an interrupted recording went with the step.
+Sixteen scripts that expected a stacked branch to merge, or a refusal only at the recording, now pin that refusal (`stacks.expect_refusal`): the branch, the reason, both the request and the rebase, and an unchanged production. The script of an interrupted recording went with the step.

@@ -1,19 +1,27 @@
 """A cluster with a table `t` and a history of numbered migrations, for scripts about branches that share some."""
-from lib import Bug, Cluster
+from lib import Cluster, expect
 
 
-def or_a_new_branch(main):
-    """Takes the one documented refusal for right: both sides have run or undone the same migration."""
+def production(cluster):
+    """Production's columns, constraints and rows."""
+    columns = cluster.sql(
+        "production",
+        "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'public' ORDER BY 1, 2",
+    )
+    rows = {table: cluster.sql("production", f"SELECT * FROM {table}") for table in dict(columns)}
+    constraints = cluster.sql("production", "SELECT conname FROM pg_constraint ORDER BY 1")
+    return columns, constraints, {table: sorted(each, key=str) for table, each in rows.items()}
 
-    def script():
-        try:
-            main()
-        except (Bug, RuntimeError) as stop:
-            if "both sides have run or undone" not in str(stop) and "both sides have moved" not in str(stop):
-                raise
-            print("refused:", stop)
 
-    return script
+def expect_refusal(cluster, branch, what):
+    """The one documented refusal, of a request and of a rebase alike: both sides have `what`. Production must stay."""
+    before = production(cluster)
+    reason = f"both sides have {what}"
+    for words in ["merge", "request"], ["branch", "rebase"]:
+        code, answer = cluster.cli(*words, branch)
+        said = reason in str(answer) and "run it on a new branch" in str(answer)
+        expect((code, said), (3, True), f"the exit code of {' '.join(words)}, and whether {answer} says: {reason}")
+    expect(production(cluster), before, "production after the refusals")
 
 
 class Stack:

@@ -2,6 +2,7 @@
 
 A second `merge apply --keep 0s` takes a queued merge's chance of a revert away, and `record-migrations` marks a merge
 as recorded. The control gives the same `--keep` after the swap, and records nothing.
+Since 0.6.0 the swap records, and that must be in the log.
 
 Status: fixed
 """
@@ -16,10 +17,7 @@ def main():
         "CREATE TABLE schema_migrations (version text PRIMARY KEY)",
         "INSERT INTO t VALUES (1, 5)",
     )
-    keeper, recorder = (
-        {"ANABRANCH_TOKEN": cluster.must("user", "add", name, "--role", "developer,application")["token"]}
-        for name in ("keeper", "recorder")
-    )
+    keeper = {"ANABRANCH_TOKEN": cluster.must("user", "add", "keeper", "--role", "developer,application")["token"]}
     missing = []
 
     def audited(user, token, *words):
@@ -45,7 +43,8 @@ def main():
     if CONTROL:
         audited("keeper", keeper, "merge", "apply", "drop-v", "--no-wait", "--keep", "0s")
     else:
-        audited("recorder", recorder, "record-migrations", "ahead")
+        if "merge.recorded" not in str(cluster.must("audit")["entries"]):
+            missing.append("the recording at the swap")
         assert any(merge["recorded"] for merge in cluster.must("merge", "history")["merges"])
     if missing:
         raise Bug(f"these changed a merge, and the audit log has no entry for them: {missing}")

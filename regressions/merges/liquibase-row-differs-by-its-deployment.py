@@ -5,13 +5,13 @@ Trigger: two stacked branches each run the changeset `tax`, so their rows have d
 2. A third branch rolls `tax` back in production. A fourth, stacked like the second, is then merged and recorded.
    Right: that is refused, or leaves `tax` out.
 In the control all rows have one `deployment_id`.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the later branch is told to run its migration on a new branch, in the control too.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 
 def changeset(name, deployment):
@@ -31,21 +31,15 @@ def main():
     cluster.branch("tax", *changeset("tax", 1))
     cluster.branch("memo", *changeset("tax", 2), *changeset("memo", 2))
     cluster.branch("due", *changeset("tax", 3), *changeset("due", 3))
-    for name in ("tax", "memo"):
-        cluster.merge(name)
-        cluster.must("record-migrations", name)
+    cluster.merge("tax")
+    expect_refusal(cluster, "memo", "run or undone migration tax")
+    expect_refusal(cluster, "due", "run or undone migration tax")
     again = cluster.cli("record-migrations", "tax")[0]
-
-    cluster.must("branch", "rebase", "due")
     cluster.branch("undo", "ALTER TABLE invoices DROP tax", "DELETE FROM databasechangelog WHERE id = 'tax'")
     cluster.merge("undo")
-    cluster.must("record-migrations", "undo")
-    cluster.must("branch", "rebase", "due")
-    cluster.merge("due")
-    cluster.cli("record-migrations", "due")
     listed = cluster.sql("production", "SELECT id FROM databasechangelog WHERE id = 'tax'")
     column = cluster.sql("production", "SELECT 1 FROM information_schema.columns WHERE column_name = 'tax'")
     expect((again, listed, column), (0, [], []), "the repeated recording's exit code, and tax's row and column")
 
 
-run(or_a_new_branch(main))
+run(main)

@@ -4,12 +4,12 @@ has undone part of a shared one is refused (conflicts.md).
 The upper branch runs 1 and 2, which undoes nothing, and merges first. The lower branch, which ran 1, is rebased, and
 gets an index on another table by hand. Its request is refused, since "only one of them has their edit of" that index.
 0.4.0 merges it. In the control the lower branch merges first.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the later branch is told to run its migration on a new branch, in the control too.
 
 Status: fixed, checked
 """
-from lib import CONTROL, Cluster, expect, run
-from stacks import or_a_new_branch
+from lib import CONTROL, Cluster, run
+from stacks import expect_refusal
 
 FIRST = "ALTER TABLE t ADD code int; INSERT INTO schema_migrations VALUES ('1')"
 SECOND = "ALTER TABLE t ADD note text; INSERT INTO schema_migrations VALUES ('2')"
@@ -25,12 +25,11 @@ def main():
     )
     cluster.branch("lower", "SET anabranch.migration = on", FIRST)
     cluster.branch("upper", "SET anabranch.migration = on", FIRST, SECOND)
-    for name in ["lower", "upper"] if CONTROL else ["upper"]:
-        cluster.merge(name), cluster.must("record-migrations", name)
-    cluster.must("branch", "rebase", "lower")
-    cluster.sql("lower", "CREATE INDEX ON other (v)")
-    code, answer = cluster.cli("merge", "request", "lower")
-    expect(answer["message"] if code else "requested", "requested", "the lower branch")
+    first, second = ("lower", "upper") if CONTROL else ("upper", "lower")
+    cluster.merge(first)
+    expect_refusal(cluster, second, "run or undone migration 1")
+    cluster.branch("again", "CREATE INDEX ON other (v)")
+    cluster.merge("again")
 
 
-run(or_a_new_branch(main))
+run(main)

@@ -4,13 +4,13 @@ Trigger: two stacked pull requests. The first has 002_cents (price * 100), the s
 merged and recorded. A third branch rolls the last batch back, and is merged.
 Right: the history names 002_cents once, and the rollback gives the old price back. The control leaves the first branch out.
 `latest` and `rollback` do what `knex migrate:latest` and `knex migrate:rollback` do.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the branch is told to run its migration on a new branch. The control merges.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 
 CENTS = "ALTER TABLE prices ALTER price TYPE bigint USING price "
@@ -33,7 +33,7 @@ def latest(cluster, branch, *names):
 def rollback(cluster, branch):
     cluster.branch(branch)
     cluster.must("branch", "wait", branch)
-    for (name,) in cluster.sql(branch, "SELECT name FROM knex_migrations WHERE batch = 2 ORDER BY id DESC"):
+    for (name,) in cluster.sql(branch, "SELECT name FROM knex_migrations WHERE batch > 0 ORDER BY id DESC"):
         cluster.sql(branch, MIGRATIONS[name][1], f"DELETE FROM knex_migrations WHERE name = '{name}'")
 
 
@@ -54,10 +54,11 @@ def main():
     if not CONTROL:
         latest(cluster, "pr-1", "002_cents")
         ship(cluster, "pr-1")
-    ship(cluster, "pr-2")
+        expect_refusal(cluster, "pr-2", "run or undone migration 002_cents")
+        latest(cluster, "pr-2-again", "003_note")
+    ship(cluster, "pr-2" if CONTROL else "pr-2-again")
     expect(cluster.sql("production", "SELECT price FROM prices"), [(25000,)], "the price in cents")
     history = [name for name, in cluster.sql("production", "SELECT name FROM knex_migrations ORDER BY id")]
-
     rollback(cluster, "pr-3")
     ship(cluster, "pr-3")
     expect(
@@ -67,4 +68,4 @@ def main():
     )
 
 
-run(or_a_new_branch(main))
+run(main)

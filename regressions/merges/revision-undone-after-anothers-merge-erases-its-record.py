@@ -2,12 +2,12 @@
 
 Trigger: `tax` is merged. An older branch then upgrades to tax, downgrades, and upgrades to its sibling `memo`. Both are recorded.
 Right: production, which has the column tax, still lists tax. In the control the branch does that before the merge, and is refused.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the later branch is told to run its migration on a new branch, in the control too.
 
 Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 
 def stamp(old, new):
@@ -33,11 +33,10 @@ def main():
     if not CONTROL:
         cluster.sql("memo", *work)
     cluster.must("record-migrations", "tax")
-    code, answer = cluster.cli("merge", "request", "memo")
-    expect((code, "shares migrations" in str(answer)), (3, True), f"the request's exit code and reason in {answer}")
+    expect_refusal(cluster, "memo", "moved the version in alembic_version")
     code, _ = cluster.cli("record-migrations", "memo")
     listed = cluster.sql("production", "SELECT tax FROM invoices", "SELECT version_num FROM alembic_version")
-    expect(("tax",) in listed, True, f"after exit {code}, whether production's heads {listed} include tax")
+    expect((code, listed), (3, [("tax",)]), "the recording's exit code, and production's heads")
 
 
-run(or_a_new_branch(main))
+run(main)

@@ -2,12 +2,12 @@
 
 Trigger: version 2 made a table. A branch runs 3. The tool rolls 2 back on production, which takes that DDL since the table is empty.
 Right: the recording exits 3, as it does after a rollback through a branch. In the control nothing is rolled back.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the branch is told to run its migration on a new branch. The control merges.
 
 Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 
 def version(number):
@@ -26,15 +26,12 @@ def main():
     cluster.branch("memo", "ALTER TABLE invoices ADD memo int", version(3))
     if not CONTROL:
         cluster.sql("production", "DROP TABLE taxes", version(1))
-    cluster.merge("memo")
-    code, _ = cluster.cli("record-migrations", "memo")
+        expect_refusal(cluster, "memo", "moved the version in schema_migrations")
+    else:
+        cluster.merge("memo")
     [(listed,)] = cluster.sql("production", "SELECT version FROM schema_migrations")
     has_table = bool(cluster.sql("production", "SELECT 1 FROM pg_tables WHERE tablename = 'taxes'"))
-    expect(
-        has_table,
-        listed >= 2,
-        f"after exit {code} production is at version {listed}; whether it has the table of version 2",
-    )
+    expect((listed, has_table), (3, True) if CONTROL else (1, False), "the version, and the table of version 2")
 
 
-run(or_a_new_branch(main))
+run(main)

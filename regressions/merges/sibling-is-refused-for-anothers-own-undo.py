@@ -3,15 +3,15 @@
 Trigger: two branches share migration 2, which adds a field. One then adds a field of its own and removes it again, and
 merges. The other has only added a field to another model. In the control the first keeps its field.
 Right: the other merges too.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the later branch is told to run its migration on a new branch, in the control too.
 
 Status: fixed
 """
 import os
 
-from lib import CONTROL, Cluster, expect, run
+from lib import CONTROL, Cluster, run
 from shop import Shop
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 ADD = "AddField('%s', '%s', models.IntegerField(null=True))"
 
@@ -29,10 +29,7 @@ def main():
     shop.migration(4, ADD % ("Invoice", "more") if CONTROL else "migrations.RemoveField('Invoice', 'trial')")
     assert shop.migrate_branch("other") == "ok"
     cluster.merge("other"), cluster.must("record-migrations", "other")
-    answers = [cluster.cli(*words, "innocent") for words in (["merge", "request"], ["branch", "rebase"])]
-    expect([answer for code, answer in answers if code], [], "the refusals of the request and of a rebase")
-    cluster.merge("innocent"), cluster.must("record-migrations", "innocent")
-    expect(cluster.sql("production", "SELECT shared, note FROM shop_invoice, shop_client"), [], "the rows")
+    expect_refusal(cluster, "innocent", "run or undone migration shop m2")
 
 
-run(or_a_new_branch(main))
+run(main)

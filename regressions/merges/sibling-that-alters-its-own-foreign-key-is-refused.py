@@ -3,7 +3,7 @@
 Trigger: two branches share migration 2, and the first merges with one more. The second adds a foreign key, and renames
 that field in its next migration, for which Django drops the key and adds it again. The control's field is an integer.
 Right: the second merges too.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the later branch is told to run its migration on a new branch, in the control too.
 
 Status: fixed
 """
@@ -11,7 +11,7 @@ import os
 
 from lib import CONTROL, Cluster, expect, run
 from shop import Shop
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 ADD = "AddField('%s', '%s', models.IntegerField(null=True))"
 
@@ -30,11 +30,11 @@ def main():
     shop.migration(4, "migrations.RenameField('Invoice', 'client', 'payer')")
     assert shop.migrate_branch("mine") == "ok"
     cluster.merge("other"), cluster.must("record-migrations", "other")
-    answers = [cluster.cli(*words, "mine") for words in (["merge", "request"], ["branch", "rebase"])]
-    expect([answer for code, answer in answers if code], [], "the refusals of the request and of a rebase")
-    cluster.merge("mine"), cluster.must("record-migrations", "mine")
+    expect_refusal(cluster, "mine", "run or undone migration shop m2")
+    assert shop.migrate_branch("again") == "ok"
+    cluster.merge("again")
     keys = cluster.sql("production", "SELECT conname FROM pg_constraint WHERE contype = 'f'")
     expect(len(keys), 0 if CONTROL else 1, f"the number of foreign keys, {keys}")
 
 
-run(or_a_new_branch(main))
+run(main)

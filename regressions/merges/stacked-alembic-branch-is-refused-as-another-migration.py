@@ -2,12 +2,12 @@
 
 Alembic keeps only its head. A stacked branch runs revision 1, which has an UPDATE, and then revision 2. Once the lower
 branch has merged revision 1, the request is refused as if that were another migration. 0.4.0 merged and recorded it.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the later branch is told to run its migration on a new branch, in the control too.
 
 Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 HEAD = "UPDATE alembic_version SET version_num = '%d' WHERE version_num = '%d'"
 FIRST = ("ALTER TABLE t ADD w int; " if CONTROL else "UPDATE t SET v = v * 100; ") + HEAD % (1, 0)
@@ -26,11 +26,11 @@ def main():
     cluster.branch("lower", "SET anabranch.migration = on", FIRST)
     cluster.branch("upper", "SET anabranch.migration = on", FIRST, SECOND)
     cluster.merge("lower"), cluster.must("record-migrations", "lower")
-    code, answer = cluster.cli("merge", "request", "upper")
-    expect(answer["message"] if code else "requested", "requested", "the stacked branch")
-    cluster.merge("upper"), cluster.must("record-migrations", "upper")
+    expect_refusal(cluster, "upper", "moved the version in alembic_version")
+    cluster.branch("again", "SET anabranch.migration = on", SECOND)
+    cluster.merge("again")
     expect(cluster.sql("production", "SELECT v FROM t"), [(1 if CONTROL else 100,)], "the value")
     expect(cluster.sql("production", "SELECT * FROM alembic_version"), [("2",)], "the head")
 
 
-run(or_a_new_branch(main))
+run(main)

@@ -3,13 +3,13 @@
 Trigger: `memo` is stacked on Alembic's revision `tax`. `tax` is merged and recorded, and `memo` is rebased. A third branch
 downgrades `tax`, and is merged and recorded. `memo` is rebased again, merged and recorded.
 Right: that is refused, since the head `memo` says that `tax` has run. In the control `tax` is not downgraded.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the later branch is told to run its migration on a new branch, in the control too.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 
 def stamp(old, new):
@@ -29,22 +29,17 @@ def main():
         "CREATE TABLE invoices (id int PRIMARY KEY)",
     )
 
-    def land(name):
-        cluster.merge(name)
-        cluster.must("record-migrations", name)
-        cluster.must("branch", "rebase", "memo")
-
     cluster.branch("memo", *upgrade("base", "tax"), *upgrade("tax", "memo"))
     cluster.branch("tax", *upgrade("base", "tax"))
-    land("tax")
+    cluster.merge("tax")
+    expect_refusal(cluster, "memo", "moved the version in alembic_version")
     if not CONTROL:
         cluster.branch("undo", "ALTER TABLE invoices DROP tax", stamp("tax", "base"))
-        land("undo")
-    cluster.merge("memo")
-    cluster.cli("record-migrations", "memo")
+        cluster.merge("undo")
+        expect_refusal(cluster, "memo", "moved the version in alembic_version")
     listed = cluster.sql("production", "SELECT * FROM alembic_version") != [("base",)]
     present = bool(cluster.sql("production", "SELECT 1 FROM information_schema.columns WHERE column_name = 'tax'"))
     expect(listed, present, "whether production's head says that tax has run")
 
 
-run(or_a_new_branch(main))
+run(main)

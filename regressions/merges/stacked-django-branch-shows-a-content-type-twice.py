@@ -3,13 +3,13 @@
 Trigger: both branches run a migration that creates a model, so each inserts its content type. The lower is merged and
 recorded, and the upper is rebased. Its next migration renames that model. The control makes the upper after the recording.
 Right: the branch has one such content type, and the migration runs.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the upper branch is told to run its migration on a new branch, as the control does.
 
 Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 from shop import CREATE, Shop
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 
 def main():
@@ -20,11 +20,13 @@ def main():
     shop.migration(3, "AddField('Client', 'x', models.IntegerField(null=True))")
     assert CONTROL or shop.migrate_branch("upper") == "ok"
     cluster.merge("lower"), cluster.must("record-migrations", "lower")
-    assert not CONTROL or shop.migrate_branch("upper") == "ok"
-    cluster.must("branch", "rebase", "upper"), cluster.must("branch", "wait", "upper")
-    print(cluster.sql("upper", "SELECT * FROM django_content_type WHERE model = 'fee'"))
+    if not CONTROL:
+        expect_refusal(cluster, "upper", "run or undone migration shop m2")
+    assert shop.migrate_branch("again") == "ok"
+    cluster.must("branch", "rebase", "again"), cluster.must("branch", "wait", "again")
+    expect(cluster.sql("again", "SELECT count(*) FROM django_content_type WHERE model = 'fee'"), [(1,)], "its types")
     shop.migration(4, "RenameModel('Fee', 'Charge')")
-    expect(shop.migrate("upper"), "ok", "the next migration")
+    expect(shop.migrate("again"), "ok", "the next migration")
 
 
-run(or_a_new_branch(main))
+run(main)

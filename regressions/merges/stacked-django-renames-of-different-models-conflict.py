@@ -2,13 +2,13 @@
 
 Trigger: the lower branch renames Invoice. The upper runs that migration, and one that renames Client. In the control
 its second migration adds a field. Right: both merge, and production's content types have the new names.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the later branch is told to run its migration on a new branch, in the control too.
 
 Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 from shop import Shop
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 
 def main():
@@ -20,11 +20,11 @@ def main():
     shop.migration(3, field if CONTROL else "RenameModel('Client', 'Buyer')")
     assert shop.migrate_branch("upper") == "ok"
     cluster.merge("lower"), cluster.must("record-migrations", "lower")
-    code, answer = cluster.cli("merge", "request", "upper")
-    expect([each["reason"] for each in answer["conflicts"]] or answer if code else [], [], "the upper's conflicts")
-    cluster.merge("upper"), cluster.must("record-migrations", "upper")
+    expect_refusal(cluster, "upper", "run or undone migration shop m2")
+    assert shop.migrate_branch("again") == "ok"
+    cluster.merge("again")
     models = cluster.sql("production", "SELECT model FROM django_content_type WHERE app_label = 'shop' ORDER BY 1")
     expect(models, [("bill",), ("client" if CONTROL else "buyer",)], "the content types")
 
 
-run(or_a_new_branch(main))
+run(main)

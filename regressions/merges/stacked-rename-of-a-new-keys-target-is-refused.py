@@ -3,13 +3,13 @@
 Trigger: the lower branch adds a foreign key from Invoice to Client. The upper runs that migration, and one that renames
 Client, for which Django drops the key and adds it again. In the control the shared field is a plain integer.
 Right: both merge, and production has one foreign key.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the later branch is told to run its migration on a new branch, in the control too.
 
 Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 from shop import Shop
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 
 def main():
@@ -21,11 +21,11 @@ def main():
     shop.migration(3, "RenameModel('Client', 'Buyer')")
     assert shop.migrate_branch("upper") == "ok"
     cluster.merge("lower"), cluster.must("record-migrations", "lower")
-    code, answer = cluster.cli("merge", "request", "upper")
-    expect(answer if code else None, None, "the refusal of the upper's request")
-    cluster.merge("upper"), cluster.must("record-migrations", "upper")
+    expect_refusal(cluster, "upper", "run or undone migration shop m2")
+    assert shop.migrate_branch("again") == "ok"
+    cluster.merge("again")
     keys = cluster.sql("production", "SELECT conname FROM pg_constraint WHERE contype = 'f'")
     expect(len(keys), 0 if CONTROL else 1, f"the number of foreign keys, {keys}")
 
 
-run(or_a_new_branch(main))
+run(main)

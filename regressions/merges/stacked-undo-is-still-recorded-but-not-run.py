@@ -32,9 +32,7 @@ def main():
         cluster.branch(branch, "SET anabranch.migration = on", *migrations)
 
     def release(branch):
-        """A branch with an empty diff needs no merge."""
-        steps = [["merge", "request"], ["merge", "approve"], ["merge", "apply"]]
-        for step in (steps if cluster.must("diff", branch)["changes"] else []) + [["record-migrations"]]:
+        for step in ["merge", "request"], ["merge", "approve"], ["merge", "apply"], ["record-migrations"]:
             code, answer = cluster.cli(*step, branch)
             if code == 3:
                 return False

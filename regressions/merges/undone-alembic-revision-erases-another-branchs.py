@@ -3,13 +3,13 @@
 Trigger: a branch upgrades to Alembic's revision `tax`, downgrades, and upgrades to `memo`, a sibling of `tax`.
 Another branch's `tax` is merged and recorded. Then `memo` is merged and recorded.
 Right: production, which has the column `tax`, still lists `tax`. In the control the branch never tried `tax`, and is refused.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the later branch is told to run its migration on a new branch, in the control too.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 
 def stamp(old, new):
@@ -33,15 +33,10 @@ def main():
     cluster.branch("tax", *upgrade("tax"))
     cluster.merge("tax")
     cluster.must("record-migrations", "tax")
-    if CONTROL:
-        cluster.merge("memo")
-    else:
-        code, answer = cluster.cli("merge", "request", "memo")
-        expect((code, "shares migrations" in str(answer)), (3, True), f"the request's exit code and reason in {answer}")
+    expect_refusal(cluster, "memo", "moved the version in alembic_version")
     cluster.cli("record-migrations", "memo")
     cluster.sql("production", "SELECT tax FROM invoices")
-    listed = cluster.sql("production", "SELECT version_num FROM alembic_version")
-    expect(("tax",) in listed, True, f"whether production's heads {listed} include tax")
+    expect(cluster.sql("production", "SELECT version_num FROM alembic_version"), [("tax",)], "production's heads")
 
 
-run(or_a_new_branch(main))
+run(main)

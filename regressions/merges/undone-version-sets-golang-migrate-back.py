@@ -4,13 +4,13 @@ Trigger: with golang-migrate, a branch runs versions 2 and 3, and takes 3 back w
 and is merged and recorded. Then the first is merged and recorded. The statements are the tool's.
 Right: production stays at version 3, whose column it has. Instead the command exits 0 and sets it back to 2, so the next
 `migrate up` runs 3 a second time. With `control` the first branch never ran 3.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the later branch is told to run its migration on a new branch, in the control too.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 
 def step(version, ddl):
@@ -31,14 +31,10 @@ def main():
     cluster.branch("tax", *memo, *tax)
     cluster.merge("tax")
     cluster.must("record-migrations", "tax")
-    if CONTROL:
-        cluster.merge("memo")
-    else:
-        code, answer = cluster.cli("merge", "request", "memo")
-        expect((code, "shares migrations" in str(answer)), (3, True), f"the request's exit code and reason in {answer}")
+    expect_refusal(cluster, "memo", "moved the version in schema_migrations")
     cluster.cli("record-migrations", "memo")
     cluster.sql("production", "SELECT tax FROM invoices")
     expect(cluster.sql("production", "SELECT version FROM schema_migrations"), [(3,)], "production's version")
 
 
-run(or_a_new_branch(main))
+run(main)

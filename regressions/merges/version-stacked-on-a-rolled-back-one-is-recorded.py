@@ -3,13 +3,13 @@
 Trigger: production is at golang-migrate's version 2, and a branch runs 3. Another rolls 2 back, and is merged and recorded.
 Then the first is merged and recorded.
 Right: it is refused, since version 3 would make the tool skip 2 for good. In the control nothing is rolled back.
-Since 0.6.0 it is also right to be told to run the migration on a new branch.
+Since 0.6.0 the branch is told to run its migration on a new branch. The control merges.
 
 Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run
-from stacks import or_a_new_branch
+from stacks import expect_refusal
 
 
 def migration(edit, version):
@@ -32,10 +32,12 @@ def main():
         cluster.branch("down", *migration("DROP tax", 1))
         cluster.merge("down")
         cluster.must("record-migrations", "down")
-    cluster.merge("memo")
+        expect_refusal(cluster, "memo", "moved the version in schema_migrations")
+    else:
+        cluster.merge("memo")
     code, _ = cluster.cli("record-migrations", "memo")
     version = cluster.sql("production", "SELECT version FROM schema_migrations")
     expect((code, version), (0, [(3,)]) if CONTROL else (3, [(1,)]), "the exit code and production's version")
 
 
-run(or_a_new_branch(main))
+run(main)

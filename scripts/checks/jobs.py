@@ -13,8 +13,8 @@ PRODUCT_OPTIONS = (
     "^regressions/(crashes|waits)/|costly|timeout|jdk-update|ipv6"
     "|^system/(released/|Bench|LargeCommit|LongGateway|RollingRestart|WorkerProcess)|Limits|Upgrade"
 )
-REAL_CLUSTER = "TestCluster|MigrationCase"
-THREE_REPLICAS = r"\b(start|upArguments|super)\(\w+, 3|ReleasedFolder"
+REAL_CLUSTER = "TestCluster|Migration(Tool)?Case"
+THREE_REPLICAS = r"\b(start|upArguments|super)\(\w+, 3|ReleasedFolder|MigrationToolCase"
 # A class is run as so many jobs, which share its methods. Each starts a cluster, so the methods must stand alone.
 PARTS = {
     "system/CatalogFailoverTest": 2,

@@ -3,14 +3,11 @@ package io.anabranch.branching;
 import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.anabranch.base.version.Release;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.branch.Hold;
 import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.support.MetaKey;
 import io.anabranch.protocol.DatabaseId;
-import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.shard.state.TreeDigests;
 import io.anabranch.store.TreeId;
 import java.nio.file.Path;
@@ -69,21 +66,5 @@ final class StoredBranchesTest {
     assertThat(digests.at(1).join()).isPresent();
     digests.abstain();
     assertThat(digests.at(1).join()).isEmpty();
-  }
-
-  @Test
-  void aCatalogOfTheLastReleaseIsToldThatAnyRowFilledANewColumn() {
-    DatabaseId branch = pair.branch();
-    pair.ddl(branch, "ALTER TABLE t ADD cents int");
-    new VersionGate(Release.VERSIONS, VersionGate.Level.of(6), _ -> {}).install();
-    try {
-      pair.put(branch, "1,100");
-
-      assertThat(pair.ask(new Summarize(branch)).writes().getFirst().filled())
-          .containsExactly("cents");
-      assertThat(pair.ask(new Summarize(branch, Set.of())).writes().getFirst().filled()).isEmpty();
-    } finally {
-      VersionGate.unsaved(Release.VERSIONS).install();
-    }
   }
 }

@@ -52,6 +52,10 @@ public final class Effects {
     return !effect.startsWith(LATER);
   }
 
+  public static boolean isDrop(String effect) {
+    return effect.startsWith("drop ") || effect.startsWith(LATER + "drop ");
+  }
+
   /** Returns the id of an effect's object, or a schema's name. */
   public static String objectOf(String effect) {
     return effect.substring(effect.lastIndexOf(' ') + 1);

@@ -29,6 +29,7 @@ public final class BranchHistory {
   private final ListMultimap<String, RowChange> others = ArrayListMultimap.create();
 
   private final Set<String> partlyMerged = new HashSet<>();
+  private final List<String> emptied = new ArrayList<>();
 
   /**
    * Reads it from the branch's rows.
@@ -60,6 +61,9 @@ public final class BranchHistory {
       if (left.size() < own.size()) {
         partlyMerged.add(held.table().name());
       }
+      if (!left.isEmpty() && left.size() == base.size() && HistoryMerge.afters(left).isEmpty()) {
+        emptied.add(held.table().name());
+      }
       edits.addAll(left);
       statements.addAll(HistorySql.of(table, left));
     }
@@ -78,6 +82,11 @@ public final class BranchHistory {
         .map(held -> held.table().name())
         .filter(name -> !ToolTable.isRefilled(name))
         .findFirst();
+  }
+
+  /** Returns the histories from which the branch has deleted every row. */
+  public List<String> emptied() {
+    return emptied;
   }
 
   public boolean isOfVersion(long version) {

@@ -10,6 +10,7 @@ import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Rewrites;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.drive.Stopped;
+import io.anabranch.catalog.history.BranchHistory;
 import io.anabranch.catalog.history.ToolTable;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
@@ -17,6 +18,7 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.HistoryScript;
 import io.anabranch.catalog.state.LeftRows;
 import io.anabranch.catalog.state.Review;
+import io.anabranch.merge.Effects;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableWork;
@@ -132,12 +134,26 @@ final class Reviewer {
    * merge do without it, so a branch that has a tool's table must answer.
    */
   HistoryScript history(CatalogState state, Branch branch, Set<String> named) {
-    HistoryScript script = scriptNow(state, branch, named, leader.branches());
+    BranchHistory history = historyNow(state, branch, named, leader.branches());
+    if (!history.emptied().isEmpty() && dropsNothing(state, branch)) {
+      throw new Stopped(
+          Failure.refused(
+              "branch %s has emptied the history in %s, and drops nothing, as a rollback would; keep tests from that table, and run the migrations on a new branch"
+                  .formatted(branch.name(), String.join(", ", history.emptied()))));
+    }
+    HistoryScript script = HistoryCourier.scriptOf(history);
     new HistoryCourier(leader).requireMergeable(state, branch, script.edits());
     return script;
   }
 
-  private static HistoryScript scriptNow(
+  private static boolean dropsNothing(CatalogState state, Branch branch) {
+    Branch.Definition own = branch.definition();
+    return Effects.of(state.production().at(own.baseVersion()), own.edits().withoutLineages())
+        .stream()
+        .noneMatch(Effects::isDrop);
+  }
+
+  private static BranchHistory historyNow(
       CatalogState state, Branch branch, Set<String> named, Shards shards) {
     Set<String> tables = HistoryCourier.tablesOf(state, branch, named);
     if (!HistoryCourier.isInUse()
@@ -149,13 +165,14 @@ final class Reviewer {
               "branch %s has a history of migrations, which no merge can carry yet; run: anabranch upgrade finish"
                   .formatted(branch.name())));
     }
-    return HistoryCourier.scriptOf(HistoryCourier.ofBranch(shards, state, branch, tables));
+    return HistoryCourier.ofBranch(shards, state, branch, tables);
   }
 
   /** Throws if the branch answers promptly, and lists other migrations than were reviewed. */
   void requireSameHistory(CatalogState state, Branch branch, Review review) {
     HistoryScript now =
-        ifAnswered(shards -> scriptNow(state, branch, review.historyTables(), shards))
+        ifAnswered(shards ->
+                HistoryCourier.scriptOf(historyNow(state, branch, review.historyTables(), shards)))
             .orElse(review.script());
     if (!now.listsLike(review.script()) || review.leavesHistoryBehind()) {
       throw Guards.refused(

@@ -2,8 +2,10 @@ package io.anabranch.catalog.state;
 
 import io.anabranch.api.Diff;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,23 @@ public record HistoryScript(List<Edit> edits, List<Diff.Change> statements) {
 
   public List<String> tables() {
     return edits.stream().filter(Edit::changesRow).map(Edit::table).distinct().toList();
+  }
+
+  /** Returns a warning for each history that ends up shorter. */
+  public List<String> warnings() {
+    Map<String, Integer> lost = new TreeMap<>();
+    for (Edit edit : edits) {
+      lost.merge(
+          edit.table(),
+          (edit.after() == null ? 1 : 0) - (edit.before() == null ? 1 : 0),
+          Integer::sum);
+    }
+    return lost.entrySet().stream()
+        .filter(table -> table.getValue() > 0)
+        .map(table ->
+            "This merge strikes %d of the rows of %s out, so the tool may run those migrations again."
+                .formatted(table.getValue(), table.getKey()))
+        .toList();
   }
 
   /** Returns whether both list the same migrations. Tests may add to a tool's other tables. */

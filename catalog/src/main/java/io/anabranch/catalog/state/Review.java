@@ -132,6 +132,7 @@ public record Review(
   /** Returns a sentence for each thing that needs a waiver, or that the request set aside. */
   public List<String> warnings() {
     List<String> warnings = new ArrayList<>(repeats);
+    warnings.addAll(script().warnings());
     historyTables().stream()
         .sorted()
         .map(

@@ -618,4 +618,24 @@ class MigrationHistoryTest extends MigrationCase {
   private List<String> history(String database) throws Exception {
     return cluster.query(database, "SELECT name FROM knex_migrations ORDER BY id");
   }
+
+  @Test
+  void aHistoryIsEmptiedOnlyByARollbackAndWithAWarning() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        "ALTER TABLE invoices ADD tax int",
+        "CREATE TABLE schema_migrations (version text PRIMARY KEY)",
+        "INSERT INTO schema_migrations VALUES ('tax')");
+    cluster.execute(
+        branch("tests"), "ALTER TABLE invoices ADD memo text", "TRUNCATE schema_migrations");
+    assertRefused("has emptied the history in schema_migrations", () -> release("tests"));
+
+    cluster.execute(
+        branch("down"), "ALTER TABLE invoices DROP tax", "DELETE FROM schema_migrations");
+    assertThat(api.diff("down").warnings())
+        .anyMatch(each -> each.contains("strikes 1 of the rows"));
+    release("down");
+    assertThat(cluster.query(PRODUCTION, "SELECT * FROM schema_migrations")).isEmpty();
+  }
 }
