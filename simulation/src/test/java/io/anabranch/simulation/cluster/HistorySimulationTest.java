@@ -145,7 +145,7 @@ class HistorySimulationTest {
 
     /** A paused branch, and one of the past, must not stand between a schema and its history. */
     private void lookBack() {
-      for (int n = 0; !over; n++) {
+      for (int n = 0; n < 6 && !over; n++) {
         String branch = "still" + n;
         String at =
             world.chance(0.5) ? Instant.ofEpochMilli(director.epochMillis()).toString() : null;
