@@ -11,7 +11,7 @@ Status: fixed
 
 import sys
 
-from lib import CONTROL, Cluster, run
+from lib import CONTROL, Cluster, expect, run
 from stacks import expect_refusal
 
 

@@ -88,7 +88,7 @@ record Migrations(Tool tool) {
   }
 
   private static long mark(int n) {
-    return 100 + n;
+    return 100L + n;
   }
 
   String up(int n) {
