@@ -114,7 +114,7 @@ On the busy machine, at 7,500 a second and in turn, a handover from a leader tha
 
 ## What is left
 
-**The merge still misses the 300 ms at 60% of capacity**, also when no lead moves, and the compiler is no longer the cause. Three merges at 8,000 a second were traced on the busy machine.
+**The merge still misses the 300 ms at 60% of capacity**, also when no lead moves. The compiler has at most 0.2 cores then, for a second or two. Three merges at 8,000 a second were traced on the busy machine.
 
 | the leader's loop, % of a second | running | waiting for a core |
 | --- | --- | --- |
