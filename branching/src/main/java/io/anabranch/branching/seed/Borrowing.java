@@ -59,6 +59,7 @@ final class Borrowing {
   private final Lenders lenders;
   private final SecondLender second;
   private final List<Lane> lanes = new ArrayList<>();
+  private final List<Loan> left = new ArrayList<>();
   private @Nullable NodeId lastLost;
   private boolean begun;
   private int mismatches;
@@ -87,6 +88,7 @@ final class Borrowing {
     List.copyOf(lanes).forEach(this::review);
     lanes.stream().filter(Lane::isLost).toList().forEach(this::leave);
     second.take().ifPresent(checkpoint -> join(checkpoint, "seed.second-lender"));
+    deleteLeft();
     if (lanes.isEmpty() && !replaceLender()) {
       return false;
     }
@@ -123,6 +125,7 @@ final class Borrowing {
     List<Lane> all = List.copyOf(lanes);
     all.forEach(Lane::rest);
     all.stream().filter(lane -> !isFirst(lane)).forEach(this::leave);
+    deleteLeft();
     lanes.clear();
     begun = false;
   }
@@ -185,6 +188,8 @@ final class Borrowing {
       lenders.release(checkpoint);
       return false;
     }
+    // It takes the place of one that fails, so that the disk holds no third copy.
+    lanes.stream().filter(lane -> !isFirst(lane) && lane.isFailing()).toList().forEach(this::leave);
     lanes.add(new Lane(loan));
     lanesChanged();
     LOG.info(
@@ -201,11 +206,18 @@ final class Borrowing {
     lanes.remove(lane);
     lastLost = lane.lender();
     if (!isFirst(lane)) {
-      // A landing reads its own pieces.
-      lane.loan.pieces().forEach(later.isLanding() ? files::deletePartial : files::delete);
+      left.add(lane.loan);
+      deleteLeft();
       lenders.release(lane.loan.checkpoint());
       lanesChanged();
     }
+  }
+
+  /** A landing reads its own loan's pieces, which therefore outlast it. */
+  private void deleteLeft() {
+    List<Loan> unread = left.stream().filter(loan -> !later.isLanding(loan)).toList();
+    unread.forEach(loan -> loan.pieces().forEach(files::delete));
+    left.removeAll(unread);
   }
 
   private void lanesChanged() {

@@ -14,6 +14,7 @@ final class Lane {
 
   final Loan loan;
   private @Nullable Fetch fetch;
+  private @Nullable Fetch failed;
   private boolean hasHead;
   private int failures;
 
@@ -47,11 +48,18 @@ final class Lane {
   }
 
   void succeeded(Fetch ended) {
+    failed = null;
     hasHead |= ended.piece().equals(loan.head());
   }
 
   void failed(Fetch ended) {
+    failed = new Fetch(ended.piece(), ended.done(), ended.piece().bytesLeft());
     failures = ended.piece().bytesLeft() < ended.bytesLeft() ? 1 : failures + 1;
+  }
+
+  /** Returns whether its last fetch failed, and that piece has not grown since. */
+  boolean isFailing() {
+    return failed != null && failed.piece().bytesLeft() >= failed.bytesLeft();
   }
 
   void spoil() {

@@ -112,8 +112,8 @@ final class LaterTables {
     return position < 0 ? absentAtAdoption : store.absentTrees();
   }
 
-  boolean isLanding() {
-    return !landings.isEmpty();
+  boolean isLanding(Loan loan) {
+    return landings.stream().anyMatch(landing -> landing.loan().equals(loan));
   }
 
   boolean haveCome() {

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SecondLender {
   private static final Duration RUN_UP = Duration.ofSeconds(1);
-  private static final long LEAST_SECONDS_LEFT = 5;
+
+  /** Two lenders send a fifth more, and their seam takes over 2 s (journal/first-copy.md). */
+  private static final long LEAST_SECONDS_LEFT = 10;
+
   private static final Duration FIRST_PAUSE = Duration.ofSeconds(2);
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
 

@@ -22,6 +22,7 @@ class LostSeedSimulationTest {
   private static final Set<String> STEPS =
       Set.of(
           "seed.begun",
+          "seed.second-lender",
           "seed.copied",
           "seed.staged",
           "seed.adopted",
