@@ -43,6 +43,8 @@ This is why a mix is always of the first checkpoint and one other. If the check 
   Bottom files that the other lender covers are now left out, and those that still overlap, as a rule two, are merged before the import.
 - Our own merge of files hid *both* of two versions with equal numbers, if it compared them twice. That could not happen within one replica. We found it by reading. Release 0.5.0 has that code and could get a mix in a snapshot, so a cluster at version 6 keeps to one lender.
 - A checkpoint is of use only once the feed has reached it, and a pause holds the feed until the seed is secured. So a second lender waits for the feed, and not the other way round.
+- A lender that failed kept its files while a second had joined, and for good if any table was landing. An existing simulation caught that. It now leaves when another joins.
+- A second reader's lenders had tiny write buffers, and so compacted between their checkpoints. Five of six mixes fell back to one lender, and every row was right. Very heavy writes may do the same.
 
 ## Measured
 
