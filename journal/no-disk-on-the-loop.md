@@ -64,4 +64,4 @@ The gains of the side-by-side scans and of the encoder were not measured apart.
 ## What is left
 
 [The manual](../docs/storage.md#reads-from-the-disk) lists the reads that still wait on the loop. The simulation's cold stores found them, with a stack trace at each wait.
-Rows of an index scan are still fetched one by one. A replica warms only the hot rows that it has read itself, so a follower warms none. What that warming gains after a swap was not measured, nor was the peak at full size.
+A cycle on a disk of 125 MB/s [still holds writes](bugs/build-of-an-uncached-table-holds-writes.md). Rows of an index scan are still fetched one by one. A replica warms only the hot rows that it has read itself, so a follower warms none. What that warming gains after a swap was not measured, nor was the peak at full size.

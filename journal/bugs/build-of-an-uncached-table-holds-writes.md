@@ -24,8 +24,19 @@ Each half of this table is one cluster on eight cores, at b42ca4f9 with a switch
 
 Four runs of the script came before the fix. One on the real disk held no write for over 72 ms, so we wrote the model. Of two on the model, one held writes for 395 ms in its merge.
 The other held them for 699 ms in its first copy, waiting for a majority's disks while production's nodes were nearly idle. We suspect the shared disk under the model, and did not trace it.
-In the fourth, the model could not keep up with 730 updates a second even with no build, and writes fell 43 s behind. So a shard's rate of writes to cold rows is bound by the time of one read. Reading those rows ahead, off the shard's loop, was not tried.
+In the fourth, the model could not keep up with 730 updates a second even with no build, and writes fell 43 s behind. So a shard's rate of writes to cold rows is bound by the time of one read.
 
 **Cost.** These merges were no slower, but for the first on the model. In one later run of the script on the real disk, the merge took 24 s and held a write for 133 ms, against 19 s and 66 ms in the one before the fix. A build of over 512 MB, or a check of as many files, may be slower on a disk that needs a deep queue for its speed. That was not measured, nor were many machines.
+
+**Since [misses are fetched off the loop](../no-disk-on-the-loop.md)** the model keeps up with 730 updates a second, but the promise is still missed. One run, with both clusters and the load on five cores of a busy machine:
+
+| | s | p99, ms | Slowest, ms | Over 300 ms |
+| --- | --- | --- | --- | --- |
+| Before | 25 | 24 | 62 | 0 |
+| Branch and alter | 24 | 236 | 281 | 0 |
+| Merge | 46 | 247 | **522** | **282** of 33,757 |
+| After | 10 | 47 | 61 | 0 |
+
+The one slow write that the leader explained in that merge had waited mostly for a majority's disks. The rest was not traced. Catching up took 4.6 to 4.8 s, with the fetch of the hot rows.
 
 **Test.** `TablesTest.onlyAReadPastTheCacheWaitsWhileTheDiskHasTwoPieces`. The script stays open.
