@@ -10,7 +10,7 @@ from .job import FIRST_TIER, LOGS, NODE_ARCHIVE, ROOT, Job
 MAVEN = ["mvn", "-B", "--no-transfer-progress"]
 # The nodes of these keep the product's own options, because they test memory, sizes, times or other releases.
 PRODUCT_OPTIONS = (
-    "^regressions/(crashes|waits)/|costly|timeout|jdk-update|ipv6"
+    "^regressions/(crashes|waits)/|costly|timeout|full-disk|jdk-update|ipv6"
     "|^system/(released/|Bench|LargeCommit|LongGateway|RollingRestart|WorkerProcess)|Limits|Upgrade"
 )
 REAL_CLUSTER = "TestCluster|Migration(Tool)?Case"
