@@ -63,10 +63,16 @@ The rank repair, a task that followed every rebase, is gone. A new branch of a d
 
 0.5.0 kept a branch's batch number if it was above production's. A rebase renumbers batches, so the statement and with it the revision would change under an approval. Now it is always the next number.
 
+The tester also had a `TRUNCATE` of the history pass beside an `ADD COLUMN`. Any merge that shortens a history now warns, and one that empties it and drops nothing is refused.
+
+On two shards of three replicas, a transaction that held the history's new key for 15 s cost the merge 13 attempts and not its build. One client's writes to the merged table took 34 ms at worst, against 20 ms before (one run, 100 rows).
+
 ## What is left
 
 - A branch from 0.5.0, or from before an unusual table was first named, is fed that table until its next rebase.
 - An own row that refers to a content type or permission which the branch made keeps the branch's id after the merge. `record-migrations` used to rewrite those.
+- A test's `TRUNCATE` of the history beside a migration that drops something gets only the warning.
+- `catalog.drive` is not yet split by its jobs.
 
 ## What became of the tests
 

@@ -126,6 +126,8 @@ class EveryComponentTest {
           new Column.Scale(7, 7),
           "Identity.inherited",
           new Column.Scale(7, 7),
+          "ForeignKey.remade",
+          7L,
           "Part.mostEntryBytes",
           7);
 
