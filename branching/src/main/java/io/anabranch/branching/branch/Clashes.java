@@ -208,12 +208,13 @@ final class Clashes {
     private static final int STEPS_PER_SEEK = 8;
     private final TreeReader index;
     private RowCursor cursor;
-    private @Nullable Bytes entry;
+
+    /** It starts below all values. A read in the constructor could miss, and leave it open. */
+    private @Nullable Bytes entry = Bytes.EMPTY;
 
     Holders(TreeReader index) {
       this.index = index;
       cursor = index.scan(KeyRange.ALL, false);
-      step();
     }
 
     /** Passes all lower values, and returns whether a row holds this one. */
