@@ -18,7 +18,7 @@ A cluster that has left the location to another offers none of that one's times.
 
 The clone itself cannot be refused. Its disks and places are the original's, and once it has written, the original looks exactly like older disks of the clone, which must go on. Addresses of network cards would tell more, but a container gets new ones at each start.
 
-[Turns](exact-clones-times-restore-its-rows.md) have since replaced the search for such files.
+[Turns](exact-clones-times-restore-its-rows.md) have since replaced the search for such files, from version 7 on.
 
 ## Tests
 

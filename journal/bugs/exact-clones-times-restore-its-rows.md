@@ -13,7 +13,7 @@ Every put overwrote, and writers found each other only by looking, so two could 
 ## Fix
 
 - **Turns.** Before a round adds to a run's log, its writer creates `turns/N`, with `If-None-Match: *` or a hard link. The turn says how far the round takes each log. A loser sends nothing. It waits, and ceases if the winner goes on.
-- **Taking over.** A new writer goes on with a run only if its own logs pass through the last turn's ends, which bound whatever the last writer may still send. That replaces the search for log files that no index names, which missed those that were on their way.
+- **Taking over.** A new writer goes on with a run only if its own logs pass through the last turn's ends, which bound whatever the last writer may still send. That replaces the search for log files that no index names, which missed those that were on their way. The search [stays until there are turns](backup-goes-on-in-a-mixed-log.md).
 - **Abandoned times.** A turn carries a number from its writer's catalog, which no other history gives. If the logs do not pass, the last turns whose number this catalog never gave are noted in `abandoned/`. A restore refuses them without `--abandoned`, much as PostgreSQL recovers along the latest timeline unless it is told otherwise.
   The first draft missed a clone from older disks. That abandons the original's times, and its own log, with no write, is a beginning of the original's and passes. So another catalog's new run counts too, and a cluster that returns takes back the notes on its own turns.
 - **No overwriting.** The label and the log files are also created only if their name is free. Other names follow from their content or from such a number, but for `latest`.

@@ -31,7 +31,8 @@ public final class BackupRequests {
   /**
    * Saves the change log from where it was left, through each of some later ends in turn.
    *
-   * @param stray unused. A catalog of 0.5.0 may send it.
+   * @param stray a file that is there already, and whose end the log must pass through too; null
+   *     once the indexes have turns
    */
   public record SendLog(
       BackupId backup, long run, LogEnd after, List<LogEnd> ends, @Nullable LogFile stray)

@@ -20,8 +20,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -232,6 +234,22 @@ public final class Archive {
           Names.log(shard) + Names.numbers(run) + "/* that holds position " + (reached + 1));
     }
     return needed;
+  }
+
+  /** Returns the furthest of the files that go on from a position of a run's log. */
+  public Optional<LogFile> logBeyond(int shard, long run, long position) {
+    var byEnd = new TreeMap<Long, LogFile>();
+    for (Long end = position; end != null; end = byEnd.higherKey(end)) {
+      list(
+          Names.log(shard) + Names.numbers(run) + "/" + Names.numbers(end + 1) + "-",
+          name -> {
+            List<Long> numbers = Names.numbersIn(Names.log(shard), name);
+            if (numbers.size() == 3) {
+              byEnd.put(numbers.get(2), new LogFile(shard, run, numbers.get(1), numbers.get(2)));
+            }
+          });
+    }
+    return Optional.ofNullable(byEnd.lastEntry()).map(Map.Entry::getValue);
   }
 
   public void list(String folder, Consumer<String> names) {

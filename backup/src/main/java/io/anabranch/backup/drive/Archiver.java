@@ -290,16 +290,23 @@ public final class Archiver {
     host.reportGap(reason);
   }
 
-  /** Reads where the backup stands, and returns why its last run cannot go on here, if so. */
+  /**
+   * Reads where the backup stands, and returns why its last run cannot go on here, if so. If it
+   * fails, it has adopted nothing, so the next round finds again whatever led here.
+   */
   private Optional<String> salvage(Archive archive) {
     Coverage held = Coverage.salvage(archive).orElse(null);
-    coverage = held;
     if (held != null) {
       // A catalog that was put back from an older copy would name new files as these are named.
       host.skipNumbersThrough(held.beginnings().getLast().generation());
+    }
+    Optional<String> obstacle =
+        turns.takeOver(archive, held == null ? null : held.newestFile().run());
+    coverage = held;
+    if (held != null) {
       writer.goesOnFrom(held.newestFile());
     }
-    return turns.takeOver(archive, held == null ? null : held.newestFile().run());
+    return obstacle;
   }
 
   private void resume(Archive archive) {
@@ -315,7 +322,11 @@ public final class Archiver {
       } else if (obstacle.isPresent()) {
         breakOff(obstacle.get());
       } else {
-        run = new Run(last.run(), backup, replicas, host, index.saved(), generation.get());
+        var present = new Run(last.run(), backup, replicas, host, index.saved(), generation.get());
+        if (index.turn() == null) {
+          present.noteStrays(archive);
+        }
+        run = present;
       }
     }
   }

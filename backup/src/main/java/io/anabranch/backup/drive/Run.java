@@ -6,6 +6,7 @@ import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BackupId;
 import io.anabranch.backup.archive.Generation;
 import io.anabranch.backup.archive.LogEnd;
+import io.anabranch.backup.archive.LogFile;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.net.CallException;
@@ -47,6 +48,7 @@ final class Run {
   private final Senders baseSenders;
   private final Map<Integer, String> baseProblems = new ConcurrentHashMap<>();
   private final List<LogEnd> saved;
+  private final Map<Integer, LogFile> strays = new ConcurrentHashMap<>();
   private final Map<Integer, Long> lastSavedMoment = new ConcurrentHashMap<>();
   private @Nullable Generation generation;
   private @Nullable CompletableFuture<Fresh> next;
@@ -71,6 +73,20 @@ final class Run {
 
   long id() {
     return id;
+  }
+
+  /**
+   * Looks for log files that no index names. They may hold writes that this cluster lacks, if it
+   * was put back or a copy has run, and a restore would mix them with its own. From version 7 the
+   * last turn bounds them instead.
+   */
+  void noteStrays(Archive archive) {
+    replicas
+        .scheduler()
+        .await(
+            replicas.onEachShard(
+                shard -> archive.logBeyond(shard, id, saved.get(shard).position())))
+        .forEach(found -> found.ifPresent(file -> strays.put(file.shard(), file)));
   }
 
   /**
@@ -131,13 +147,18 @@ final class Run {
       }
       last = end;
     }
+    LogFile stray = strays.get(shard);
+    if (stray != null && stray.last() > last.position()) {
+      return Optional.of("shard " + shard + " " + BackupRequests.Gap.LOST_WRITES.reason());
+    }
     if (!later.isEmpty()
         && logSenders.carryOut(
-                shard, new BackupRequests.SendLog(backup, id, after, later, null), this::isWanted)
+                shard, new BackupRequests.SendLog(backup, id, after, later, stray), this::isWanted)
             instanceof BackupRequests.Gap(String reason)) {
       return Optional.of("shard " + shard + " " + reason);
     }
     saved.set(shard, last);
+    strays.remove(shard);
     return Optional.empty();
   }
 

@@ -49,9 +49,15 @@ final class Turns {
    */
   Optional<String> takeOver(Archive archive, @Nullable Long run) {
     var files = new TurnFiles(archive);
-    last = files.last();
+    long found = files.last();
+    Optional<String> obstacle = judge(files, found, run);
+    last = found;
     own = null;
     unsettled = false;
+    return obstacle;
+  }
+
+  private Optional<String> judge(TurnFiles files, long last, @Nullable Long run) {
     if (last == 0) {
       return Optional.empty();
     }

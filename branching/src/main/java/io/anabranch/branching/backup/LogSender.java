@@ -13,8 +13,11 @@ import io.anabranch.branching.log.LogRun;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.store.Store;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /** Saves a stretch of the change log, and checks that it is the log that the order knows. */
 record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.SendLog> {
@@ -24,7 +27,17 @@ record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.
   public BackupRequests.Report run(BackupRequests.SendLog order, Store store, Runnable heed) {
     Archive archive = Archive.of(order.backup());
     LogEnd end = order.after();
-    Deque<LogEnd> ahead = new ArrayDeque<>(order.ends());
+    List<LogEnd> ends = new ArrayList<>(order.ends());
+    LogFile stray = order.stray();
+    if (stray != null) {
+      Optional<LogEnd> theirs = endOf(archive, stray, heed);
+      if (theirs.isEmpty()) {
+        return new BackupRequests.Gap("has a damaged file in the backup: " + stray.name());
+      }
+      ends.add(theirs.get());
+      ends.sort(Comparator.comparingLong(LogEnd::position));
+    }
+    Deque<LogEnd> ahead = new ArrayDeque<>(ends);
     while (end.position() < order.through()) {
       heed.run();
       long first = end.position() + 1;
@@ -41,6 +54,15 @@ record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.
       }
     }
     return new BackupRequests.LogSent(end);
+  }
+
+  private Optional<LogEnd> endOf(Archive archive, LogFile file, Runnable heed) {
+    return Archive.ifSound(() -> {
+      try (var run = buffers.read(() -> archive.entries(file), Bytes::length, heed)) {
+        LogEntry last = new LogRun(run.value()).entries().getLast();
+        return new LogEnd(last.position(), last.tail().checksum());
+      }
+    });
   }
 
   /** Saves one file, and takes the ends that it passes from those ahead. */

@@ -23,7 +23,10 @@ import io.anabranch.backup.drive.Coverage;
 import io.anabranch.backup.drive.Replicas;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.backup.SavedLog;
+import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.MomentRequests;
 import java.io.IOException;
@@ -39,6 +42,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.LongStream;
@@ -54,6 +58,7 @@ class ArchiverTest extends ShardsFixture {
     final List<String> gaps = new CopyOnWriteArrayList<>();
     final AtomicLong moments = new AtomicLong();
     final AtomicLong numbers = new AtomicLong();
+    final AtomicBoolean failsOnce = new AtomicBoolean();
     volatile boolean wanted = true;
 
     @Override
@@ -74,6 +79,9 @@ class ArchiverTest extends ShardsFixture {
 
     @Override
     public boolean gave(long number) {
+      if (failsOnce.getAndSet(false)) {
+        throw new CallException.NotDelivered("no answer");
+      }
       return !foreignNumbers.contains(number);
     }
 
@@ -218,6 +226,10 @@ class ArchiverTest extends ShardsFixture {
 
   @Test
   void logFilesThatNoIndexNamesStayAndAreAGapOnlyIfTheyAreOfOtherWrites() throws IOException {
+    goOnPastOwnAndForeignLogFiles();
+  }
+
+  private void goOnPastOwnAndForeignLogFiles() throws IOException {
     sendLogPastTheLastIndex(3);
     drive();
     assertThat(host.gaps).isEmpty();
@@ -232,6 +244,36 @@ class ArchiverTest extends ShardsFixture {
 
     assertThat(host.gaps).containsExactly("shard 0 has lost writes that the backup holds");
     assertThat(Archive.ifSound(() -> Archive.of(backup).entries(lost))).isPresent();
+  }
+
+  @Test
+  void suchFilesAreFoundBeforeTheUpgradeIsFinishedToo() throws IOException {
+    VersionGate.unsaved(Release.VERSIONS).install();
+    try {
+      goOnPastOwnAndForeignLogFiles();
+      assertThat(new TurnFiles(Archive.of(backup)).last()).isZero();
+    } finally {
+      new VersionGate(Release.VERSIONS, VersionGate.Level.of(Release.VERSIONS.newest()), _ -> {})
+          .install();
+    }
+  }
+
+  @Test
+  void aCloneIsStillAGapIfTheFirstLookAtItsTurnsFails() {
+    drive();
+    Archive archive = Archive.of(backup);
+    IndexFile own = archiver.coverage().orElseThrow().newestFile();
+    Index index = archive.index(own);
+    IndexFile foreign = IndexFile.of(own.generation(), own.number() + 1000, own.run(), index);
+    host.failsOnce.set(true);
+    shards.until(() -> {
+      archive.put(foreign, index, own);
+      return !host.failsOnce.get();
+    });
+
+    shards.until(() -> archiver.coverage().orElseThrow().newestFile().number() > foreign.number());
+    assertThat(host.gaps).singleElement().asString().contains("did not expect");
+    assertThat(archiver.coverage().orElseThrow().newestFile().run()).isGreaterThan(own.run());
   }
 
   @Test
@@ -399,7 +441,9 @@ class ArchiverTest extends ShardsFixture {
     t.insert(0, row, 0).count(shards.session());
     long run = held.newestFile().run();
     LogEnd end = logEnd();
-    takeNextTurn(run, end);
+    if (VersionGate.allows(7)) {
+      takeNextTurn(run, end);
+    }
     assertThat(carryOut(new BackupRequests.SendLog(backup, run, after, List.of(end), null)))
         .isInstanceOf(BackupRequests.LogSent.class);
     return archive.log(0, run, after.position(), end.position()).getLast();
