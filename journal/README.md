@@ -173,6 +173,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [simulation](simulation.md) | The simulation runs the real classes |
 | [random-stories](random-stories.md) | The simulation draws its work too, and a model of the manual judges it |
 | [one-queue-of-tests](one-queue-of-tests.md) | CI builds once, and runs all else side by side |
+| [cheaper-checks](cheaper-checks.md) | Where the tests' processor time goes, what each step saved, and `./check --changed` |
 | [modelling-branches](modelling-branches.md) | Two models of a branch |
 | [bugs-found-by-faults](bugs-found-by-faults.md) | The outside checker, and what it found |
 | [last-check-of-the-promises](last-check-of-the-promises.md) | An independent record of clients under faults, after the fixes of 0.3.0 |
