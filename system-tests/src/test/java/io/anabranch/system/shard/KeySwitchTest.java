@@ -44,6 +44,8 @@ class KeySwitchTest extends ShardsFixture {
     shards.build(KEY);
     Transaction open = shards.session().begin();
     c.insert(1, 3, 1).count(open);
+    // Only a commit on several shards votes.
+    c.insert(0, 4, 1).count(open);
     prepare(c.insert(1, 2, 2));
     shards.swap(1);
 
