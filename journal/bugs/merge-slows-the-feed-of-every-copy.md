@@ -18,7 +18,7 @@ The table that production keeps for the revert of a rewrite had the mark too, so
 
 **Fix.** A new definition sets no mark. Two cases are left in which translating again is not enough:
 
-- The limit on a row's growth counts from the source's row, so one definition can store a row that the other refuses. A follower now goes by the stored misfit, which it read anyway, and reads the row if the old one no longer translates.
+- The limit on a row's growth counts from the source's row, so one definition can store a row that the other refuses. A follower now goes by the stored misfit, which it read anyway, and reads the row if the old one is now past a limit.
 - 0.2.0 undid a few conversions [by a guess](../reversible-conversions.md). A replica that replays such a merge marks that copy with `Batch.doubt`.
 
 A copy that an earlier release marked keeps its mark, since nothing tells it from a guess.

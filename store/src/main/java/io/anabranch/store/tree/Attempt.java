@@ -2,6 +2,8 @@ package io.anabranch.store.tree;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,5 +22,10 @@ record Attempt<T>(@Nullable T result, @Nullable Bytes misfit) {
     } catch (SqlException e) {
       return new Attempt<>(null, Reason.of(e));
     }
+  }
+
+  boolean isPastALimit() {
+    return misfit != null
+        && Wire.decode(Reason.class, misfit).state() == SqlState.PROGRAM_LIMIT_EXCEEDED;
   }
 }

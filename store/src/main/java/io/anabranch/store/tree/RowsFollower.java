@@ -39,8 +39,8 @@ final class RowsFollower implements Follower {
    * stored under an earlier definition can be past one now.
    */
   private @Nullable Bytes present(Writer writer, Bytes key, Bytes source) {
-    Bytes translated = doubted ? null : attempt(key, source).result();
-    return translated != null ? translated : writer.row(spaces, key);
+    Attempt<Bytes> again = attempt(key, doubted ? null : source);
+    return doubted || again.isPastALimit() ? writer.row(spaces, key) : again.result();
   }
 
   private Attempt<Bytes> attempt(Bytes key, @Nullable Bytes source) {
