@@ -10,4 +10,7 @@
 
 **Test.** The script. It has one replica, so no test reaches the rule for a short disk.
 
-**Left.** A query of several shards logs such an entry as it always has. That was not tried on a full disk.
+**It came back**, in no release, when [idle spells got moments](clock-ahead-within-an-outage-hides-writes.md): one was logged every 5 s, whatever the disk. A leader whose disk is too full even for deletes now keeps no moment (`FullDiskMomentTest`). Over 10 s of that are a spell without moments.
+A first try refused the moment instead, and the script failed in one run of three. By reading, the catalog then began a new one each second, which raises the stamp by an entry.
+
+**Left.** A query of several shards logs such an entry as it always has. That was not tried on a full disk. So does the moment after a write to any shard, and each of a running backup.

@@ -1,5 +1,6 @@
 package io.anabranch.branching;
 
+import com.google.common.reflect.Reflection;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
@@ -42,6 +43,7 @@ final class LoneShard implements ShardHost, AutoCloseable {
   private final Store store;
   final ShardRole role;
   volatile boolean inGroup = true;
+  volatile boolean full;
   volatile long startTerm;
   private volatile boolean withholding;
   private volatile boolean upgraded;
@@ -179,7 +181,12 @@ final class LoneShard implements ShardHost, AutoCloseable {
 
   @Override
   public Store store() {
-    return store;
+    return full
+        ? Reflection.newProxy(
+            Store.class,
+            (_, method, arguments) ->
+                method.getName().equals("freeDiskBytes") ? 0L : method.invoke(store, arguments))
+        : store;
   }
 
   @Override

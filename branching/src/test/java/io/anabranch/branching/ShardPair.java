@@ -131,6 +131,10 @@ final class ShardPair implements AutoCloseable {
     return scheduler.await(catalog.call(BRANCH_NODE, 0, request, Duration.ofSeconds(30)));
   }
 
+  <R> R askProduction(Request<R> request) {
+    return scheduler.await(catalog.call(PRODUCTION_NODE, 0, request, Duration.ofSeconds(30)));
+  }
+
   private LoneShard shardOf(DatabaseId id) {
     return id.equals(PRODUCTION) ? production : branches;
   }

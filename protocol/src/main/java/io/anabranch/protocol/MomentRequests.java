@@ -59,7 +59,7 @@ public final class MomentRequests {
       long schemaVersion,
       Map<Long, Long> counters) {}
 
-  /** Has one shard keep a moment, for as long as a change log may be kept. */
+  /** Has one shard keep a moment, for as long as a change log may be kept, if it has room. */
   public record Keep(Moment moment) implements Request<Done> {
     public static final int SHARD = 0;
   }

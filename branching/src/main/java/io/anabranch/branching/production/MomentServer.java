@@ -13,6 +13,7 @@ import io.anabranch.protocol.Moment;
 import io.anabranch.protocol.MomentRequests;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.role.ShardHost;
+import io.anabranch.shard.term.DiskWatch;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
@@ -76,6 +77,11 @@ record MomentServer(ShardHost host, Supplier<ProductionData> data, AgeLimit age)
 
   /** The newest of the old moments stays, since nothing may have been written for long after it. */
   private CompletableFuture<Done> keep(Moment moment) {
+    // Reads would wait for an entry that a full store cannot apply. A refusal would have the
+    // catalog begin a new moment each second, which logs an entry too.
+    if (host.store().freeDiskBytes() < DiskWatch.FLOOR_BYTES) {
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
     CompletableFuture<List<Moment>> old =
         host.scheduler().random().nextInt(NOTES_PER_SEARCH) == 0
             ? until(age.oldest(), MOST_EXPIRED)

@@ -14,7 +14,7 @@ public final class DiskWatch {
   public static final long RESERVE_BYTES = 256 << 20;
 
   /** Below this a leader refuses even deletes, whatever its peers have. */
-  static final long FLOOR_BYTES = 64 << 20;
+  public static final long FLOOR_BYTES = 64 << 20;
 
   /** A row is written to the Raft log, the change log, its table and some indexes. */
   private static final int AMPLIFICATION = 4;
