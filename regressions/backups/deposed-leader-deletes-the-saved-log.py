@@ -2,7 +2,8 @@
 
 The catalog's leader dies. The next one is paused for a while, just as it lists the backup's indexes, and a third goes
 on with the backup. When the paused one wakes, it deletes every log file after the index that it had listed.
-The store is sound, and only tells the script when to pause. In the control the pause comes a few seconds later.
+The store tells the script when to pause, and lists no indexes until the dead node is back: one that has crashed votes only
+once it has heard from both peers, so an earlier pause leaves no third leader. In the control the pause comes a few seconds later.
 
 Status: fixed
 """
@@ -16,10 +17,14 @@ from s3 import Store
 
 class Watched(Store):
     on_request = None
+    lists = True
 
     def answer(self, method, path, body):
+        listing = "prefix=" in path and "moments" in path
+        if listing and not self.lists:
+            return 503, b"<Error><Code>SlowDown</Code></Error>"
         answer = super().answer(method, path, body)
-        due = method == "PUT" and "/moments/" in path if CONTROL else "prefix=" in path and "moments" in path
+        due = method == "PUT" and "/moments/" in path if CONTROL else listing
         if due and self.on_request:
             act, self.on_request = self.on_request, None
             act()
@@ -44,9 +49,12 @@ def main():
 
     write_and_save()
     paused, stopped, first = [], threading.Event(), cluster.leader("control")
+    store.lists = False
     cluster.kill(first)
-    store.on_request = pause
     cluster.start(first)
+    cluster.all_up()
+    store.on_request = pause
+    store.lists = True
     assert stopped.wait(90)
     for _ in range(4):
         write_and_save()
