@@ -71,6 +71,24 @@ class OverlappingMergesTest extends CatalogFixture {
   }
 
   @Test
+  void ddlThatOnlyWaitsOutlastsAnyNumberOfLeaders() {
+    catalog.approved("b", "CREATE TABLE fresh (id int PRIMARY KEY)");
+    catalog.production.building = true;
+    admin.applyMerge("b", false);
+    catalog.await(() -> admin.mergeStatus("b").state() == State.BUILDING);
+    DdlRequests.RunDdl ddl =
+        catalog.request(
+            "production", "admin", "CREATE TABLE IF NOT EXISTS fresh (id int PRIMARY KEY)");
+    for (int leader = 0; leader < 6; leader++) {
+      assertThat(catalog.send(catalog.productionGateway, ddl).finished()).isFalse();
+      catalog.restartAll();
+    }
+
+    catalog.production.building = false;
+    assertThat(catalog.finish(catalog.productionGateway, ddl).finished()).isTrue();
+  }
+
+  @Test
   void manyMergesSwapOneAtATimeThroughAbortsAndARestart() {
     List<String> names = IntStream.range(0, 8).mapToObj(i -> "m" + i).toList();
     names.forEach(this::create);

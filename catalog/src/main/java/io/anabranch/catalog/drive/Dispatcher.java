@@ -4,7 +4,6 @@ import io.anabranch.api.Problem;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
-import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.net.CallException;
@@ -32,8 +31,6 @@ public final class Dispatcher {
    * loop, and queries would wait behind all that were sent at once.
    */
   private static final int MOST_UNASKED_REBASES = 4;
-
-  private static final int MOST_STARTS = 5;
 
   private final Leader leader;
   private final CatalogTerm term;
@@ -114,7 +111,7 @@ public final class Dispatcher {
           break;
         }
         if (!counted) {
-          countStart(task);
+          PlanningStarts.count(term, task);
           counted = true;
           continue;
         }
@@ -141,37 +138,6 @@ public final class Dispatcher {
     }
     leader.board().clear(task);
     return Done.DONE;
-  }
-
-  /**
-   * Planning runs what a user wrote. If that ends the process, every later leader would run it and
-   * end too. No shard has heard of a task that is not planned, so it can simply fail.
-   */
-  private void countStart(Task task) {
-    if (!(task.command() instanceof Task.RunDdl
-        || task.command() instanceof Task.Rebase
-        || task.command() instanceof Task.RevertMerge)) {
-      return;
-    }
-    String counter = "starts of " + task.id();
-    term.update(draft -> {
-      if (!draft.state().tasks().containsKey(task.id())
-          || draft.state().findSwitch(task).isPresent()) {
-        return;
-      }
-      int starts = draft.state().attempts().getOrDefault(counter, 1);
-      if (starts < MOST_STARTS) {
-        draft.add(new Edit.PutAttempt(counter, starts + 1));
-      } else {
-        draft.fail(
-            task,
-            new Failure(
-                Problem.Kind.FAILED,
-                SqlState.INSUFFICIENT_RESOURCES,
-                "%d leaders of the catalog have stopped before they could plan this, so it was given up and has changed nothing"
-                    .formatted(starts)));
-      }
-    });
   }
 
   /** A revert that is repeated goes by the catalog's record, which production may have lost. */

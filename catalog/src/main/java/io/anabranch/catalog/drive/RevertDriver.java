@@ -54,6 +54,7 @@ final class RevertDriver implements SwitchDriver.Owner {
       }
       long seed = leader.scheduler().random().nextLong();
       if (!term.decide(draft -> plan(draft, seed))) {
+        PlanningStarts.forget(term, task);
         term.awaitUntil(
             next -> !next.switches().keySet().equals(state.switches().keySet()), RECHECK);
       }

@@ -296,6 +296,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
   private void awaitOpenAttempt(DatabaseId of) {
     Optional<Switch> open = term.state().attempting(of);
     while (open.isPresent() && term.state().attempting(of).equals(open)) {
+      PlanningStarts.forget(term, task);
       term.awaitUntil(
           state -> !state.attempting(of).equals(open) || state.isCancelled(task), RECHECK);
       leader.checkCancelled(task);
@@ -331,6 +332,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
 
   /** Waits for the tasks that are working, but not for a merge that may stay as it is for days. */
   private void awaitTables(SchemaChange change) {
+    PlanningStarts.forget(term, task);
     CatalogState reached =
         term.awaitUntil(
             state ->
