@@ -18,7 +18,8 @@ The table that production keeps for the revert of a rewrite had the mark too, so
 
 **Fix.** A new definition sets no mark. Two cases are left in which translating again is not enough:
 
-- The limit on a row's growth counts from the source's row, so one definition can store a row that the other refuses. A follower now goes by the stored misfit, which it read anyway, and reads the row if the old one is now past a limit.
+- The limit on a row's growth counts from the source's row, so one definition can store a row that the other refuses. A follower now goes by the stored misfit, which it read anyway, and reads the row if the old one no longer translates.
+  For some minutes it read only past a limit, which spared a test of drafts. A tester's row with the time 24:00 then showed that a way back can also fail on a stored row.
 - 0.2.0 undid a few conversions [by a guess](../reversible-conversions.md). A replica that replays such a merge marks that copy with `Batch.doubt`.
 
 A copy that an earlier release marked keeps its mark, since nothing tells it from a guess.

@@ -61,9 +61,10 @@ class DraftTest {
   @Test
   void aDraftIsRefusedOnceARowThatItChangesMayBeAMisfit() {
     Consumer<RootWriter> misfit = set(1, MISFIT);
-    Draft mend = replica.store.draft(set(1, 10L));
+    assertThat(replica.store.draft(set(1, 10L))).isNull();
+    Draft other = replica.store.draft(set(2, 10L));
     replica.apply(misfit::accept);
-    assertThat(apply(mend)).isFalse();
+    assertThat(apply(other)).isFalse();
   }
 
   @Test

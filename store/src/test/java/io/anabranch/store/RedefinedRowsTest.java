@@ -58,10 +58,10 @@ class RedefinedRowsTest {
 
   /** Two definitions with the same values can differ in the rows that are past a limit. */
   @Test
-  void rowsThatFitOnlyTheNewDefinitionAreTakenAsAbsent() {
+  void rowsThatFitOnlyOneOfTheDefinitionsAreReplacedWhole() {
     define(apply(C, "+", apply(number(0), "*", failsAt(7))));
     writeAll("first");
-    TreeDef.Rows restated = define(C);
+    TreeDef.Rows restated = define(apply(C, "+", apply(number(0), "*", failsAt(8))));
     writeAll("second");
     check(restated);
   }

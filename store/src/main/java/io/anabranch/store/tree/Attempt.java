@@ -2,8 +2,6 @@ package io.anabranch.store.tree;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
-import io.anabranch.base.Wire;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +20,5 @@ record Attempt<T>(@Nullable T result, @Nullable Bytes misfit) {
     } catch (SqlException e) {
       return new Attempt<>(null, Reason.of(e));
     }
-  }
-
-  boolean isPastALimit() {
-    return misfit != null
-        && Wire.decode(Reason.class, misfit).state() == SqlState.PROGRAM_LIMIT_EXCEEDED;
   }
 }

@@ -35,12 +35,12 @@ final class RowsFollower implements Follower {
 
   /**
    * Returns the row that is stored for one of the source. Translating again is cheaper than
-   * reading. But a limit counts from the source's row, and differs by release, so a row that was
-   * stored under an earlier definition can be past one now.
+   * reading. But a definition can fail on a row that an earlier one stored: a limit counts from the
+   * source's row, and the way back from an interval refuses the time 24:00.
    */
   private @Nullable Bytes present(Writer writer, Bytes key, Bytes source) {
-    Attempt<Bytes> again = attempt(key, doubted ? null : source);
-    return doubted || again.isPastALimit() ? writer.row(spaces, key) : again.result();
+    Bytes translated = doubted ? null : attempt(key, source).result();
+    return translated != null ? translated : writer.row(spaces, key);
   }
 
   private Attempt<Bytes> attempt(Bytes key, @Nullable Bytes source) {
