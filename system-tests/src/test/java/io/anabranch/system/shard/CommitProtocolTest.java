@@ -78,14 +78,16 @@ class CommitProtocolTest extends ShardsFixture {
     wide.insert(0, 1, "").count(session);
     NodeId old = shards.leader(0);
     ShardSession other = shards.gateway(new NodeId("other")).database(Shards.DATABASE).session();
-    // Whichever request commits it, the answer to that one is lost with its leader.
+    var committing = new AtomicBoolean();
+    // Whichever request commits it, the answer to that one is lost with its leader. No peer may
+    // relay it meanwhile.
     ShardSession watched =
         shards
             .watchedGateway(
                 SILENT,
                 request -> {
-                  if (request instanceof Commit) {
-                    shards.lose((from, to) -> from.equals(old) && to.equals(SILENT));
+                  if (request instanceof Commit && committing.compareAndSet(false, true)) {
+                    shards.lose((_, to) -> to.equals(SILENT));
                   }
                 })
             .database(Shards.DATABASE)
