@@ -43,7 +43,8 @@ def main():
     if CONTROL:
         audited("keeper", keeper, "merge", "apply", "drop-v", "--no-wait", "--keep", "0s")
     else:
-        if "merge.recorded" not in str(cluster.must("audit")["entries"]):
+        entries = [(entry["user"], entry["action"], entry["subject"]) for entry in cluster.must("audit")["entries"]]
+        if ("admin", "merge.recorded", "ahead") not in entries:
             missing.append("the recording at the swap")
         assert any(merge["recorded"] for merge in cluster.must("merge", "history")["merges"])
     if missing:
