@@ -44,7 +44,23 @@ final class PlanningStarts {
     });
   }
 
-  /** A task that has come to wait for another is not what stops the leaders. */
+  /**
+   * Takes this leader out of the count during a wait that comes before the planning. What ended the
+   * earlier ones may still be this task.
+   */
+  static void exceptDuring(CatalogTerm term, Task task, Runnable wait) {
+    String counter = counterOf(task);
+    Integer starts = term.state().attempts().get(counter);
+    if (starts == null) {
+      wait.run();
+      return;
+    }
+    term.update(draft -> draft.add(new Edit.PutAttempt(counter, starts - 1)));
+    wait.run();
+    term.update(draft -> draft.add(new Edit.PutAttempt(counter, starts)));
+  }
+
+  /** A task that was worked out, and now waits for its tables, is not what stops the leaders. */
   static void forget(CatalogTerm term, Task task) {
     String counter = counterOf(task);
     if (term.state().attempts().getOrDefault(counter, 0) > 1) {

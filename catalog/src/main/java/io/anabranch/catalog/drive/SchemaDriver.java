@@ -295,8 +295,13 @@ final class SchemaDriver implements SwitchDriver.Owner {
   /** A client or a mirror may have seen a swap on the shards that the catalog has yet to record. */
   private void awaitOpenAttempt(DatabaseId of) {
     Optional<Switch> open = term.state().attempting(of);
-    while (open.isPresent() && term.state().attempting(of).equals(open)) {
-      PlanningStarts.forget(term, task);
+    if (open.isPresent()) {
+      PlanningStarts.exceptDuring(term, task, () -> awaitEnd(of, open));
+    }
+  }
+
+  private void awaitEnd(DatabaseId of, Optional<Switch> open) {
+    while (term.state().attempting(of).equals(open)) {
       term.awaitUntil(
           state -> !state.attempting(of).equals(open) || state.isCancelled(task), RECHECK);
       leader.checkCancelled(task);
