@@ -134,10 +134,12 @@ class LateReplicaTest extends ShardsFixture {
       return awaited != null && awaited.what().startsWith(followers.getFirst() + " to build");
     });
 
-    // The second handover picks the only replica that has built, which then leads a new term.
-    shards.changeLeader(SHARD);
-    shards.changeLeader(SHARD);
-    shards.until(() -> shards.leader(SHARD).equals(leader));
+    // A leader that has heard from its peers picks the only one that has built, for a new term.
+    shards.until(() -> {
+      shards.scheduler.sleep(Duration.ofMillis(500));
+      shards.changeLeader(SHARD);
+      return shards.leader(SHARD).equals(leader);
+    });
 
     assertThat(shards.phases()).element(SHARD).isEqualTo(Phase.BUILDING);
   }
