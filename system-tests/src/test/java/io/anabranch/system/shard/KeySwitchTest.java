@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Wait;
@@ -14,6 +15,7 @@ import io.anabranch.protocol.sql.CommitRequests;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,10 +44,19 @@ class KeySwitchTest extends ShardsFixture {
   @Test
   void aVoteDoesNotWaitWithoutEndForAPreparedTransaction() {
     shards.build(KEY);
-    Transaction open = shards.session().begin();
+    // Keys are left to a vote only on several shards, by a gateway that has not heard of the swap.
+    var deaf = new AtomicBoolean();
+    var database =
+        shards
+            .gatewayLosing(
+                new NodeId("deaf"),
+                request -> deaf.get() && request instanceof ShardRequests.ReadSchema)
+            .database(Shards.DATABASE);
+    database.schema();
+    Transaction open = database.session().begin();
     c.insert(1, 3, 1).count(open);
-    // Only a commit on several shards votes.
     c.insert(0, 4, 1).count(open);
+    deaf.set(true);
     prepare(c.insert(1, 2, 2));
     shards.swap(1);
 

@@ -46,6 +46,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -97,13 +98,23 @@ final class Shards implements AutoCloseable {
 
   /** Returns a gateway that shows each request that it sends. */
   ClusterClient watchedGateway(NodeId id, Consumer<Request<?>> watcher) {
+    return gatewayLosing(
+        id,
+        request -> {
+          watcher.accept(request);
+          return false;
+        });
+  }
+
+  /** Returns a gateway that never sends some requests, and so gets no answer to them. */
+  ClusterClient gatewayLosing(NodeId id, Predicate<Request<?>> lost) {
     Transport real = network.join(id, NodeKind.PRODUCTION_GATEWAY);
     Transport watched =
         Reflection.newProxy(
             Transport.class,
             (_, method, arguments) -> {
-              if (method.getName().equals("call")) {
-                watcher.accept((Request<?>) arguments[2]);
+              if (method.getName().equals("call") && lost.test((Request<?>) arguments[2])) {
+                return new CompletableFuture<>();
               }
               return method.invoke(real, arguments);
             });
