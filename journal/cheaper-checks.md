@@ -84,8 +84,9 @@ Error Prone takes only a pattern of files to leave out, with no negation, so it 
 
 ## Result
 
-**Neither goal is shown to be met: no whole run was possible while this was written.** About half of all jobs ran, a few at a time, in 13,000 processor-seconds. The other half holds the simulations, the checker and the released folders,
-which got no cheaper, and tests were added meanwhile. Twenty minutes are 38,000 processor-seconds. We guess at 25 to 30 minutes. The next whole run's `.ci/seconds` will name the largest sums.
+**The goal of 20 minutes is missed.** The first whole run took 27.1 minutes on 32 cores, against 37 for 0.5.0, with about a tenth more tests and some other work beside it. It used 46,000 processor-seconds, and twenty minutes are 38,000.
+The system tests took 23,800 of those, the simulations 14,500, the scripts 4,400 and the checker 1,550. One job, the cluster simulation, took 6,900. Starting the jobs in another order cannot close the gap.
+`--changed` was timed only for a change to a test, at 1.3 minutes.
 
 Some jobs still take over three minutes. The checker's run and the wide simulations are not split, `TransactionsMatchPostgresTest` is mostly one method, and others were only timed on crowded cores.
 
