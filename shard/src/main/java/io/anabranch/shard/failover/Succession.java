@@ -118,7 +118,7 @@ public final class Succession {
     if ((heavy || replaying) && cause.canWait()) {
       return CompletableFuture.completedFuture(false);
     }
-    if ((heavy || replaying)
+    if ((heavy || replaying || cascading())
         && cause == HandoverCause.REQUEST
         && term.nanos() - deadlineNanos < 0) {
       return term.after(LOOK_AGAIN).thenCompose(_ -> prepare(cause, deadlineNanos));
@@ -148,6 +148,11 @@ public final class Succession {
           behind().forEach(saves::save);
           return true;
         });
+  }
+
+  /** No copy can hold a statement whose foreign keys have yet to act. */
+  private boolean cascading() {
+    return transactions.all().stream().anyMatch(transaction -> transaction.duties().holdActions());
   }
 
   private List<ShardTransaction> behind() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,25 @@ class SavedTransactionsTest extends ShardsFixture {
 
   @Test
   void aCascadeWhoseAnswerIsLostWithItsLeaderStands() {
+    handOverBesideACascade((other, holder) -> {
+      NodeId leader = shards.leader(0);
+      shards.lose((from, to) -> from.equals(leader) && to.equals(Shards.GATEWAY));
+      holder.rollback();
+      shards.table("t").set(0, 1, "v", "11").count(other);
+    });
+  }
+
+  @Test
+  void aHandoverWaitsForACascade() {
+    handOverBesideACascade((_, holder) ->
+        shards.spawn(() -> {
+          shards.scheduler.sleep(Duration.ofSeconds(1));
+          holder.rollback();
+          return true;
+        }));
+  }
+
+  private void handOverBesideACascade(BiConsumer<ShardSession, Transaction> release) {
     shards.alter(
         "CREATE TABLE tree (k bigint, id bigint, v bigint, PRIMARY KEY (k, id), FOREIGN KEY (k, v) REFERENCES tree ON UPDATE CASCADE)");
     TestTable tree = shards.table("tree");
@@ -64,10 +84,7 @@ class SavedTransactionsTest extends ShardsFixture {
         });
     untilWaiting(0, 1);
 
-    NodeId leader = shards.leader(0);
-    shards.lose((from, to) -> from.equals(leader) && to.equals(Shards.GATEWAY));
-    holder.rollback();
-    shards.table("t").set(0, 1, "v", "11").count(other);
+    release.accept(other, holder);
     shards.changeLeader(0);
     shards.heal();
     ending.join().commit();
