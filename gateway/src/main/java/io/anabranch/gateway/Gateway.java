@@ -14,6 +14,7 @@ import io.anabranch.gateway.session.SchemaChanges;
 import io.anabranch.gateway.session.Services;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.gateway.session.WriteLatency;
+import io.anabranch.gateway.statements.StatementStatistics;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -22,6 +23,7 @@ import io.anabranch.net.Transport;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.control.HealthRequests;
+import io.anabranch.protocol.control.TrafficRequests;
 import io.anabranch.query.run.MemoryBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,6 +50,7 @@ public final class Gateway implements AutoCloseable {
    * @param placement where new tables go, unless a session or a statement says otherwise
    * @param gateways all those of its cluster, in the order of the cluster file
    * @param usersFile where it notes the newest users that it has seen
+   * @param statementsFile where it keeps the statistics of its statements
    */
   public record Settings(
       InetSocketAddress listen,
@@ -56,21 +59,27 @@ public final class Gateway implements AutoCloseable {
       Path scratch,
       TablePlacement placement,
       List<NodeId> gateways,
-      @Nullable Path usersFile) {
+      @Nullable Path usersFile,
+      @Nullable Path statementsFile) {
     public Settings(
         InetSocketAddress listen, @Nullable SSLContext tls, boolean branches, Path scratch) {
-      this(listen, tls, branches, scratch, TablePlacement.SHARDED, List.of(), null);
+      this(listen, tls, branches, scratch, TablePlacement.SHARDED, List.of(), null, null);
     }
   }
 
   private final Listener listener;
   private final SessionDirectory sessions;
+  private final StatementStatistics statistics;
   private final List<Transport.Registration> served;
 
   private Gateway(
-      Listener listener, SessionDirectory sessions, List<Transport.Registration> served) {
+      Listener listener,
+      SessionDirectory sessions,
+      StatementStatistics statistics,
+      List<Transport.Registration> served) {
     this.listener = listener;
     this.sessions = sessions;
+    this.statistics = statistics;
     this.served = served;
   }
 
@@ -90,6 +99,8 @@ public final class Gateway implements AutoCloseable {
     var shards = settings.branches() ? topology.branch() : topology.production();
     var sessions = new SessionDirectory(transport, scheduler, settings.gateways());
     var counterNews = new CounterNews(transport);
+    var statistics =
+        new StatementStatistics(scheduler, settings.branches() ? null : settings.statementsFile());
     Supplier<Services> services =
         () -> {
           var cluster =
@@ -106,6 +117,7 @@ public final class Gateway implements AutoCloseable {
               sessions,
               memory,
               latency,
+              statistics,
               settings.scratch(),
               INITIAL.with(Setting.PLACEMENT, settings.placement().label()));
         };
@@ -117,8 +129,19 @@ public final class Gateway implements AutoCloseable {
     return new Gateway(
         listener,
         sessions,
+        statistics,
         List.of(
             counterNews.serve(),
+            transport.serve(
+                Topology.NODE_GROUP,
+                TrafficRequests.ListStatements.class,
+                Set.of(transport.kind()),
+                (_, request) -> scheduler.offload(() -> statistics.list(request.viewer()))),
+            transport.serve(
+                Topology.NODE_GROUP,
+                TrafficRequests.ReadScans.class,
+                Set.of(transport.kind()),
+                (_, _) -> scheduler.offload(statistics::scans)),
             transport.serve(
                 Topology.NODE_GROUP,
                 HealthRequests.SampleLatency.class,
@@ -140,5 +163,6 @@ public final class Gateway implements AutoCloseable {
     served.forEach(Transport.Registration::close);
     listener.close();
     sessions.close();
+    statistics.close();
   }
 }

@@ -54,7 +54,8 @@ record GatewayService(Gateway gateway) implements Service {
                     other -> other.role() == config.role() && other.cluster() == config.cluster())
                 .map(other -> new NodeId(other.id()))
                 .toList(),
-            node.folder().users());
+            node.folder().users(),
+            node.folder().resolve("statements"));
     return new GatewayService(
         Gateway.start(settings, node.topology(), node.transport(), node.scheduler()));
   }

@@ -3,7 +3,9 @@ package io.anabranch.protocol;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.base.WireTag;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
@@ -205,14 +207,29 @@ public final class SwitchRequests {
    * One table on one shard, with its indexes.
    *
    * @param growthBytes about how much more disk its converted rows take, if that was asked
+   * @param indexBytes the share of each index; null before version 7
    */
-  public record TableSize(TableId table, long rows, long diskBytes, @Nullable Long growthBytes) {
+  public record TableSize(
+      TableId table,
+      long rows,
+      long diskBytes,
+      @Nullable Long growthBytes,
+      @Nullable Map<IndexId, Long> indexBytes) {
     public TableSize(TableId table, long rows, long diskBytes) {
-      this(table, rows, diskBytes, null);
+      this(table, rows, diskBytes, null, null);
+    }
+
+    public TableSize withIndexes(Map<IndexId, Long> bytes) {
+      return new TableSize(
+          table, rows, diskBytes, growthBytes, VersionGate.allows(7) ? bytes : null);
+    }
+
+    public Map<IndexId, Long> ofIndexes() {
+      return indexBytes == null ? Map.of() : indexBytes;
     }
 
     public TableSize growingBy(long bytes) {
-      return new TableSize(table, rows, diskBytes, bytes);
+      return new TableSize(table, rows, diskBytes, bytes, indexBytes);
     }
 
     public long diskBytesOfCopy() {

@@ -134,10 +134,11 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
           base == null
               ? own
               : new SwitchRequests.TableSize(
-                  own.table(),
-                  own.rows() + branch.baseTrees(store).open(base.placement().rows()).count(),
-                  own.diskBytes()
-                      + base.placement().trees().stream().mapToLong(store::diskBytes).sum()));
+                      own.table(),
+                      own.rows() + branch.baseTrees(store).open(base.placement().rows()).count(),
+                      own.diskBytes()
+                          + base.placement().trees().stream().mapToLong(store::diskBytes).sum())
+                  .withIndexes(base.placement().indexBytes(store)));
     }
     return sizes;
   }

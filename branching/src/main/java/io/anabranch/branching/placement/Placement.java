@@ -1,8 +1,10 @@
 package io.anabranch.branching.placement;
 
+import com.google.common.collect.Maps;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.schema.IndexId;
+import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +30,10 @@ public record Placement(
 
   public TreeId index(IndexId index) {
     return Objects.requireNonNull(indexes.get(index), "unplaced index");
+  }
+
+  public Map<IndexId, Long> indexBytes(Store store) {
+    return Map.copyOf(Maps.transformValues(indexes, store::diskBytes));
   }
 
   public int treeCount() {

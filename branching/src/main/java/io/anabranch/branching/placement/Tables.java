@@ -161,9 +161,10 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
         .map(table -> {
           Placement placement = placement(table.id());
           return new SwitchRequests.TableSize(
-              table.id(),
-              store.tree(placement.rows(), null).count(),
-              placement.trees().stream().mapToLong(store::diskBytes).sum());
+                  table.id(),
+                  store.tree(placement.rows(), null).count(),
+                  placement.trees().stream().mapToLong(store::diskBytes).sum())
+              .withIndexes(placement.indexBytes(store));
         })
         .toList();
   }

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.activity;
 
+import com.google.common.collect.ImmutableMap;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.Done;
@@ -127,6 +128,23 @@ public final class SessionDirectory implements AutoCloseable {
         .flatMap(Collection::stream)
         .distinct()
         .toList();
+  }
+
+  public List<NodeId> otherGateways() {
+    return gateways().stream().filter(gateway -> !gateway.equals(transport.self())).toList();
+  }
+
+  /** Returns the answers of those of some other gateways that give one in time. */
+  public <R> Map<NodeId, R> askOthers(List<NodeId> gateways, Request<R> request) {
+    return ImmutableMap.copyOf(
+        scheduler.await(
+            Futures.successes(
+                gateways.stream()
+                    .map(gateway ->
+                        transport
+                            .call(gateway, Topology.NODE_GROUP, request, PATIENCE)
+                            .thenApply(answer -> Map.entry(gateway, answer)))
+                    .toList())));
   }
 
   /** Returns the lists of those gateways that answer in time. */

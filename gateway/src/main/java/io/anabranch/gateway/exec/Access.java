@@ -59,6 +59,10 @@ public final class Access {
                 .allMatch(span -> span.prefix().size() == table.primaryKey().columns().size());
   }
 
+  public AccessPath path() {
+    return path;
+  }
+
   public TableId tableId() {
     return table.id();
   }

@@ -43,6 +43,7 @@ final class Portal implements AutoCloseable {
   private @Nullable String written;
   private boolean cursor;
   private boolean held;
+  private boolean executed;
   private @Nullable Started started;
   private @Nullable SqlException postponed;
 
@@ -93,6 +94,13 @@ final class Portal implements AutoCloseable {
   /** Notes, before it starts, that other statements may run before its last row is fetched. */
   void noteCursor() {
     cursor = true;
+  }
+
+  /** Returns whether the client executes it for the first time. */
+  boolean noteExecute() {
+    boolean first = !executed;
+    executed = true;
+    return first;
   }
 
   boolean isCursor() {

@@ -171,6 +171,8 @@ final class PortalRunner {
       int maxRows,
       Description description,
       boolean last) {
+    long startNanos = session.services().scheduler().nanos();
+    boolean isCall = portal.noteExecute();
     Portal.Started started;
     try {
       if (portal.state() != Portal.State.OPEN
@@ -186,6 +188,7 @@ final class PortalRunner {
       throw e;
     }
     String tag = started.outcome().tag(0);
+    long rows = Math.max(0, started.outcome().count());
     if (started.columns() != null) {
       // A client that never asks for the columns goes by those of its first rows.
       List<ResultColumn> kept = portal.describe();
@@ -197,7 +200,9 @@ final class PortalRunner {
               ? 0
               : sendRows(
                   started.outcome().rows(), started.columns(), portal.resultFormats, maxRows);
+      rows = sent;
       if (maxRows > 0 && sent == maxRows) {
+        count(portal, isCall, rows, startNanos);
         output.empty('s');
         return;
       }
@@ -210,7 +215,20 @@ final class PortalRunner {
     if (last && work.status() == Work.Status.IDLE) {
       work.commit();
     }
+    count(portal, isCall, rows, startNanos);
     output.begin('C').string(tag).end();
+  }
+
+  private void count(Portal portal, boolean isCall, long rows, long startNanos) {
+    long nanos = session.services().scheduler().nanos() - startNanos;
+    SharedStatement own = Objects.requireNonNull(portal.statement.shared);
+    SharedStatement executed =
+        named.executedBy(own.statement()).map(prepared -> prepared.shared).orElse(null);
+    if (executed == null) {
+      own.count(portal.text(), session, isCall, rows, nanos);
+    } else {
+      executed.count(executed.parsed().text(), session, isCall, rows, nanos);
+    }
   }
 
   /** Sends the description that waited for a first row, where PostgreSQL sends it beforehand. */

@@ -44,6 +44,7 @@ final class SharedStatement {
   private final @Nullable Zone literalZone;
   private final KeptPlan<Planned> planned = new KeptPlan<>();
   private final KeptPlan<Sized> sized = new KeptPlan<>();
+  private final Metering metering = new Metering();
   private volatile @Nullable SharedStatement retyped;
 
   /** A null type, or one that is left out, is inferred. */
@@ -59,6 +60,11 @@ final class SharedStatement {
     while (this.declaredTypes.size() < parsed.parameterCount()) {
       this.declaredTypes.add(null);
     }
+  }
+
+  /** Counts a run of it that a client wrote as this text. */
+  void count(String text, Session session, boolean isCall, long rows, long nanos) {
+    metering.count(this, text, session, isCall, rows, nanos);
   }
 
   Parsed parsed() {

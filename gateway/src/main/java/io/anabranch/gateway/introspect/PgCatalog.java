@@ -44,14 +44,8 @@ final class PgCatalog {
                       .name("usename", name -> name)
                       .fixed("usesysid", Oids.OWNER)
                       .fixed("usecreatedb usesuper", false))
-              .put(
-                  "pg_stat_user_indexes",
-                  new SystemTable<>(Catalog::keys)
-                      .number("relid", key -> Oids.of(key.table().id()))
-                      .number("indexrelid", Catalog.Key::oid)
-                      .name("schemaname", key -> key.table().schemaName())
-                      .name("relname", key -> key.table().name())
-                      .name("indexrelname", key -> key.index().name()))
+              .putAll(StatementViews.VIEWS)
+              .put("pg_stat_user_table_shards", Sizes.OF_SHARDS)
               .put(
                   "pg_statio_all_tables",
                   new SystemTable<>(Catalog::tables)

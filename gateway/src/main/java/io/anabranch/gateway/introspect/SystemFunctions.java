@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -289,7 +290,10 @@ public final class SystemFunctions {
         1,
         call -> call.catalog().relation(call.number(0)).map(Rel::namespace).isEmpty());
     define("pg_is_other_temp_schema", BOOLEAN, List.of(BIGINT), 1, _ -> false);
-    define("pg_table_size", BIGINT, List.of(Type.UNKNOWN), 1, SystemFunctions::unknownSize);
+    defineSize("pg_table_size pg_relation_size", Sizes::withoutIndexes);
+    defineSize("pg_indexes_size", Sizes::ofIndexes);
+    defineSize("pg_total_relation_size", Sizes::withIndexes);
+    define("pg_database_size", BIGINT, List.of(Type.UNKNOWN), 1, SystemFunctions::databaseSize);
     define("pg_size_pretty", TEXT, List.of(BIGINT), 1, call -> prettySize(call.number(0)));
     define("pg_relation_is_publishable", BOOLEAN, List.of(BIGINT), 1, _ -> false);
     define("obj_description", TEXT, List.of(BIGINT, TEXT), 1, Descriptions::ofObject);
@@ -398,22 +402,25 @@ public final class SystemFunctions {
         call -> Identifiers.quote(call.text(0), call.execution()::makeRoomForRow));
   }
 
-  /** Lets psql's {@code \dt+} show its other columns. */
-  private static @Nullable Object unknownSize(SystemFunction.Call call) {
-    var _ = relationOid(call);
-    call.execution()
-        .once(
-            "sizes",
-            Boolean.class,
-            () -> {
-              call.session()
-                  .warn(
-                      new SqlException(
-                          SqlState.FEATURE_NOT_SUPPORTED,
-                          "pg_table_size is not supported, and gives NULL"));
-              return true;
-            });
-    return null;
+  private static void defineSize(String names, BiFunction<Sizes, Rel, @Nullable Long> size) {
+    define(
+        names,
+        BIGINT,
+        List.of(Type.UNKNOWN),
+        1,
+        call ->
+            call.catalog()
+                .relation(relationOid(call))
+                .map(relation -> size.apply(Sizes.of(call.execution()), relation))
+                .orElse(null));
+  }
+
+  /** Only the session's own database is measured. */
+  private static @Nullable Object databaseSize(SystemFunction.Call call) {
+    String own = call.session().databaseName();
+    return call.text(0).equals(call.isOid(0) ? String.valueOf(Oids.ofDatabase(own)) : own)
+        ? Sizes.of(call.execution()).ofAll()
+        : null;
   }
 
   private static String prettySize(long bytes) {

@@ -40,6 +40,11 @@ public final class SystemTable<T> implements SearchableRelation {
     return new SystemTable<>(new Source<>(objects, false));
   }
 
+  /** Returns a view that joins the schema with what goes on now. */
+  static <T> SystemTable<T> ofSchema(Function<Execution, List<T>> objects) {
+    return new SystemTable<>(new Source<>(objects, true));
+  }
+
   /** Returns a catalog of things that Anabranch does not have. */
   static SystemTable<Void> empty() {
     return live(_ -> List.of());

@@ -3,6 +3,7 @@ package io.anabranch.gateway.plan;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.access.AccessPath;
 import io.anabranch.query.bind.Positions;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.query.run.Execution;
@@ -51,9 +52,14 @@ public record Planned(
    *
    * @param isOneScan whether its rows are those that one request to the shards gives
    * @param skipsChangedRows whether its cursor leaves out the rows that its transaction changes
+   * @param paths how it finds all those rows
    */
   public record Tables(
-      Set<TableId> read, Set<TableId> locked, boolean isOneScan, boolean skipsChangedRows) {}
+      Set<TableId> read,
+      Set<TableId> locked,
+      boolean isOneScan,
+      boolean skipsChangedRows,
+      List<AccessPath> paths) {}
 
   /** Runs the statement. */
   public interface Command {

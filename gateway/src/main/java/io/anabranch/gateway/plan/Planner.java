@@ -61,6 +61,32 @@ public final class Planner {
             shardCount,
             declaredParameters,
             arrayCapacities);
+    return plan(statement, planning);
+  }
+
+  /**
+   * A plan that is only looked at.
+   *
+   * @param writes those in the statement, each INSERT with the number of values in a row
+   */
+  public record Survey(Planned plan, Map<Write.OfTable, Integer> writes) {}
+
+  /** Plans a statement outside any session. */
+  public static Survey survey(
+      Statement statement, List<@Nullable Type> declaredParameters, Schema schema, int shardCount) {
+    var planning =
+        new Planning(
+            schema,
+            _ -> Optional.empty(),
+            _ -> Map.of(),
+            name -> ViewSource.find(schema, name),
+            shardCount,
+            declaredParameters,
+            Map.of());
+    return new Survey(plan(statement, planning), planning.writes());
+  }
+
+  private static Planned plan(Statement statement, Planning planning) {
     return switch (statement) {
       case Query query -> query(query, planning);
       case Write write -> writing(write, planning);

@@ -36,6 +36,7 @@ import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -72,6 +73,9 @@ final class Planning implements Database {
 
   /** The tables that the actions of foreign keys may write because of those writes. */
   private final Set<TableId> cascadedInWith = new HashSet<>();
+
+  /** Its writes, each INSERT with the number of values in a row. */
+  private final IdentityHashMap<Write.OfTable, Integer> writes = new IdentityHashMap<>(1);
 
   private boolean usesTables;
   private boolean readsCatalogs;
@@ -295,7 +299,14 @@ final class Planning implements Database {
         .orElse(stepByStep);
   }
 
+  IdentityHashMap<Write.OfTable, Integer> writes() {
+    return writes;
+  }
+
   void noteWrite(Write write) {
+    if (write instanceof Write.OfTable one) {
+      writes.put(one, 0);
+    }
     returnsDeleted |= write instanceof Write.Delete delete && !delete.returning().isEmpty();
   }
 

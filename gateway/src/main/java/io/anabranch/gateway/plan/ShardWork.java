@@ -189,7 +189,11 @@ final class ShardWork implements Shards {
         plainReads.stream().map(Access::tableId).collect(Collectors.toSet()),
         Set.copyOf(locked),
         isOneScan,
-        skipsChangedRows && lockingReads.size() == 1);
+        skipsChangedRows && lockingReads.size() == 1,
+        Stream.concat(plainReads.stream(), lockingReads.stream())
+            .distinct()
+            .map(Access::path)
+            .toList());
   }
 
   /**

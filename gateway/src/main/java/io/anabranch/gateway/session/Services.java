@@ -2,6 +2,7 @@ package io.anabranch.gateway.session;
 
 import io.anabranch.base.Scheduler;
 import io.anabranch.gateway.activity.SessionDirectory;
+import io.anabranch.gateway.statements.StatementStatistics;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.query.run.MemoryBudget;
 import java.nio.file.Path;
@@ -21,5 +22,6 @@ public record Services(
     SessionDirectory sessions,
     MemoryBudget memory,
     WriteLatency latency,
+    StatementStatistics statistics,
     Path scratch,
     Settings defaults) {}

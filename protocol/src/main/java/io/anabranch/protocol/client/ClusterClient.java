@@ -12,6 +12,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.ShardRequests.ReadNotice;
+import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.LockRequests;
 import io.anabranch.protocol.sql.StatementRequests.AwaitDrain;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
@@ -136,6 +137,16 @@ public final class ClusterClient {
             IntStream.range(0, shardCount())
                 .mapToObj(shard -> router.call(shard, new LockRequests.ListLocks(), LOCKS_PATIENCE))
                 .toList()));
+  }
+
+  /** Returns the sizes of a database's tables, by shard. */
+  public List<SwitchRequests.Sizes> sizes(DatabaseId database) {
+    return IntStream.range(0, shardCount())
+        .mapToObj(shard -> router.call(shard, new SwitchRequests.Measure(database)))
+        .toList()
+        .stream()
+        .map(this::await)
+        .toList();
   }
 
   /** Returns the first answer of several shards, or the first error that one of them raises. */

@@ -72,6 +72,10 @@ public final class LeaderEndpoints {
     endpoints.serveCursors(cursors, Set.of(gatewayOf(kind)));
     endpoints.serveShards(Set.of(kind));
     endpoints.serveSwitches(Set.of(NodeKind.CATALOG), Set.of(NodeKind.CATALOG, kind));
+    endpoints.serve(
+        SwitchRequests.Measure.class,
+        Set.of(NodeKind.CATALOG, gatewayOf(kind)),
+        endpoints::measure);
     if (kind == NodeKind.PRODUCTION_SHARD) {
       endpoints.serveCuts(Set.of(NodeKind.CATALOG));
       endpoints.serve(
@@ -305,7 +309,7 @@ public final class LeaderEndpoints {
         SwitchRequests.Cancel.class,
         deciders,
         (leader, request) -> leader.switches.cancel(request));
-    serve(SwitchRequests.Measure.class, catalog, this::measure);
+
     serve(
         SwitchRequests.MakeWay.class,
         catalog,

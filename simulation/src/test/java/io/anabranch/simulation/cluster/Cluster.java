@@ -19,6 +19,7 @@ import io.anabranch.gateway.session.SchemaChanges;
 import io.anabranch.gateway.session.Services;
 import io.anabranch.gateway.session.Settings;
 import io.anabranch.gateway.session.WriteLatency;
+import io.anabranch.gateway.statements.StatementStatistics;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
@@ -309,6 +310,7 @@ public final class Cluster implements AutoCloseable {
                 new SessionDirectory(transport, process, List.of()),
                 new MemoryBudget(64 << 20),
                 new WriteLatency(process),
+                new StatementStatistics(process, null),
                 world.folder(),
                 Settings.INITIAL)));
   }

@@ -1,0 +1,39 @@
+package io.anabranch.sql.parse;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A statement without its values and comments. Items of a list that repeat an earlier one's form
+ * are left out, so that a list's length makes no new template.
+ *
+ * @param shown with a numbered parameter for each constant
+ * @param plannable a statement that is planned as the original was. A number is replaced by another
+ *     of its type, and a string by a parameter, unless the schema itself has that constant
+ * @param parameters what each parameter of {@code plannable} stands for: a client's parameter by
+ *     its index, {@link #STRING} or {@link #WORDS}
+ * @param sequences the names that it passes to the functions of sequences
+ */
+public record Template(
+    String shown, String plannable, List<Integer> parameters, List<String> sequences) {
+  public static final int STRING = -1;
+
+  /** A string that cannot be read as a number, a boolean, a UUID or JSON. */
+  public static final int WORDS = -2;
+
+  /** What follows is cut off, and the statement cannot be planned. */
+  static final int MOST_CHARACTERS = 64 << 10;
+
+  /**
+   * Takes the text of a query, a write, a COPY or a DECLARE that has been parsed.
+   *
+   * @param schemaConstants those on which a plan can depend: of indexes, and the labels of enums
+   */
+  public static Template of(String sql, Set<String> schemaConstants) {
+    return new TemplateWriter(sql, schemaConstants).write();
+  }
+
+  public boolean isWhole() {
+    return !plannable.isEmpty();
+  }
+}
