@@ -16,6 +16,9 @@ public interface TreeReader {
   /** Returns the number of entries, in constant time. */
   long count();
 
+  /** Guesses the number of entries in some disjoint ranges, from the room that they take. */
+  long estimate(List<KeyRange> ranges);
+
   /**
    * Returns an order-free hash of all entries, in constant time. Replicas agree on it, so for rows
    * that have lost a column in place, which each replica purges in its own time, it is their count.

@@ -17,7 +17,9 @@ import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -97,12 +99,7 @@ final class OverlaidReader implements TableReader {
 
   @Override
   public RowCursor scanIndex(IndexId index, KeyRange range, boolean reverse) {
-    PlacedReader indexed =
-        base.interim() == null
-            ? baseRows
-            : base.withIndex(index, trees)
-                .orElseThrow(StatementRequests::indexUnfinished)
-                .ownReader(table, trees);
+    PlacedReader indexed = baseWith(index).orElseThrow(StatementRequests::indexUnfinished);
     Predicate<Bytes> shows = hasOwnRows ? this::showsProductionAt : key -> !isHidden(key);
     Optional<RowCursor> unindexed = indexed.scanUnindexed(index, range, reverse, shows);
     RowCursor rows = indexed.scanIndex(index, range, reverse, shows);
@@ -112,6 +109,24 @@ final class OverlaidReader implements TableReader {
     return hasOwnRows
         ? new JoinedCursor(own.scanIndex(index, range, reverse), rows, reverse)
         : rows;
+  }
+
+  private Optional<PlacedReader> baseWith(IndexId index) {
+    return base.interim() == null
+        ? Optional.of(baseRows)
+        : base.withIndex(index, trees).map(indexed -> indexed.ownReader(table, trees));
+  }
+
+  @Override
+  public OptionalLong estimateRows(@Nullable IndexId index, List<KeyRange> ranges) {
+    OptionalLong fed =
+        (index == null ? Optional.of(baseRows) : baseWith(index))
+            .map(rows -> rows.estimateRows(index, ranges))
+            .orElse(OptionalLong.empty());
+    OptionalLong written = hasOwnRows ? own.estimateRows(index, ranges) : OptionalLong.of(0);
+    return fed.isPresent() && written.isPresent()
+        ? OptionalLong.of(fed.getAsLong() + written.getAsLong())
+        : OptionalLong.empty();
   }
 
   @Override

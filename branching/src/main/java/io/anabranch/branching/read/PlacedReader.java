@@ -21,8 +21,10 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,17 @@ public final class PlacedReader implements TableReader {
           }
           return project(row);
         });
+  }
+
+  @Override
+  public OptionalLong estimateRows(@Nullable IndexId index, List<KeyRange> ranges) {
+    if (index != null && !trees.isComplete(placement.index(index))) {
+      return OptionalLong.empty();
+    }
+    TreeReader tree = index == null ? rows : trees.open(placement.index(index));
+    return index != null && tree.misfitCount() > 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(tree.estimate(ranges));
   }
 
   /** Scans for the rows that an index lacks, unless none of them can be in the range. */

@@ -2,6 +2,8 @@ package io.anabranch.gateway.exec;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.KeyCodec;
@@ -15,6 +17,7 @@ import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Rivals;
 import io.anabranch.query.access.AccessPath;
 import io.anabranch.query.access.KeySpan;
 import io.anabranch.query.run.Execution;
@@ -45,9 +48,11 @@ public final class Access {
   private final KeyCodec codec;
   private final Type shardKeyType;
   private final boolean byFullKey;
+  private final List<Access> rivals;
 
   public Access(AccessPath path) {
     this.path = path;
+    this.rivals = path.rivals().stream().map(Access::new).toList();
     this.table = path.table();
     this.index = path.index();
     this.spans = path.spans();
@@ -196,8 +201,45 @@ public final class Access {
           }
         });
     Map<Integer, Arguments> routed = new TreeMap<>();
-    ranges.forEach((shard, found) -> routed.put(shard, base.withRanges(disjoint(found))));
+    Rivals others = rivals(execution);
+    ranges.forEach((shard, found) -> routed.put(shard, base.withRanges(disjoint(found), others)));
     return routed;
+  }
+
+  private @Nullable Rivals rivals(Execution execution) {
+    if (rivals.isEmpty() || !VersionGate.allows(7)) {
+      return null;
+    }
+    List<Rivals.Way> ways = new ArrayList<>(rivals.size());
+    for (Access rival : rivals) {
+      try {
+        ways.add(rival.asWay(execution));
+      } catch (SqlException e) {
+        // The filter raises it, if a row gets that far.
+        if (!e.state().blamesValues() && e.state() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+          throw e;
+        }
+      }
+    }
+    return new Rivals(ways, path.ordersRows() && isOrdered(), path.probe() != null);
+  }
+
+  /** Returns the ranges of all shards together, since those of another hold no rows. */
+  private Rivals.Way asWay(Execution execution) {
+    List<KeyRange> ranges = new ArrayList<>();
+    for (KeySpan span : spans) {
+      for (List<Object> prefix : span.prefixes(execution)) {
+        KeyRange range = span.range(codec, prefix, execution);
+        if (range != null) {
+          ranges.add(range);
+        }
+      }
+    }
+    return new Rivals.Way(
+        index == null ? null : index.id(),
+        disjoint(ranges),
+        path.direction() == AccessPath.Direction.BACKWARD,
+        isOrdered());
   }
 
   /** Returns all the shards, or the one that {@code anabranch_shard_of(key) = N} leaves. */

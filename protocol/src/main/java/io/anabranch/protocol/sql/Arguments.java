@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param begun null unless a statement that locks rows has been elsewhere first
  * @param pageBytes about how much a page of a query should hold, or the most that a statement which
  *     locks may answer with
+ * @param rivals other ways to the rows in the ranges
  */
 public record Arguments(
     Tuple parameters,
@@ -25,18 +26,32 @@ public record Arguments(
     List<Bytes> rows,
     long limit,
     @Nullable Begun begun,
-    int pageBytes) {
+    int pageBytes,
+    @Nullable Rivals rivals) {
   public static final long NO_LIMIT = -1;
 
   /** The size of a page while the gateway has memory to spare. */
   public static final int PAGE_BYTES = 512 << 10;
 
+  public Arguments(
+      Tuple parameters,
+      Environment environment,
+      List<Bytes> keys,
+      List<KeyRange> ranges,
+      List<Bytes> rows,
+      long limit,
+      @Nullable Begun begun,
+      int pageBytes) {
+    this(parameters, environment, keys, ranges, rows, limit, begun, pageBytes, null);
+  }
+
   public Arguments begun(Begun earlier) {
-    return new Arguments(parameters, environment, keys, ranges, rows, limit, earlier, pageBytes);
+    return new Arguments(
+        parameters, environment, keys, ranges, rows, limit, earlier, pageBytes, rivals);
   }
 
   Arguments withParameters(Tuple others) {
-    return new Arguments(others, environment, keys, ranges, rows, limit, begun, pageBytes);
+    return new Arguments(others, environment, keys, ranges, rows, limit, begun, pageBytes, rivals);
   }
 
   public Arguments withKeys(List<Bytes> newKeys) {
@@ -45,8 +60,12 @@ public record Arguments(
   }
 
   public Arguments withRanges(List<KeyRange> newRanges) {
+    return withRanges(newRanges, null);
+  }
+
+  public Arguments withRanges(List<KeyRange> newRanges, @Nullable Rivals others) {
     return new Arguments(
-        parameters, environment, List.of(), newRanges, rows, limit, begun, pageBytes);
+        parameters, environment, List.of(), newRanges, rows, limit, begun, pageBytes, others);
   }
 
   public Arguments withRows(List<Bytes> newRows) {
@@ -55,11 +74,12 @@ public record Arguments(
   }
 
   public Arguments withLimit(long newLimit) {
-    return new Arguments(parameters, environment, keys, ranges, rows, newLimit, begun, pageBytes);
+    return new Arguments(
+        parameters, environment, keys, ranges, rows, newLimit, begun, pageBytes, rivals);
   }
 
   public Arguments withPageBytes(int bytes) {
-    return new Arguments(parameters, environment, keys, ranges, rows, limit, begun, bytes);
+    return new Arguments(parameters, environment, keys, ranges, rows, limit, begun, bytes, rivals);
   }
 
   /** Returns the size of its parameters and rows. */

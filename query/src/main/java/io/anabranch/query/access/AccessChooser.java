@@ -3,26 +3,38 @@ package io.anabranch.query.access;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.IndexZones;
+import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
 import io.anabranch.query.run.Probe;
 import io.anabranch.query.run.QueryLimits;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Picks the primary key or an index for a condition. There are no statistics, so it goes by rules:
  * a whole unique key, then the most leading parts fixed, then a range, then the wanted order, then
- * a partial index. The primary key wins a tie.
+ * a partial index. The primary key wins a tie. The runners-up go along, and a shard that finds the
+ * choice long {@linkplain AccessPath#rivals may take one of them}.
  */
 public final class AccessChooser {
   private static final int MOST_ALTERNATIVE_WORK = 1_000_000;
   private static final int MOST_RANGES_OF_A_KEY = 8;
+  private static final int MOST_RIVAL_INDEXES = 8;
+  private static final int MOST_RANGES_OF_A_RIVAL = 4096;
+  private static final int WHOLE_UNIQUE_KEY = 1000;
 
   private record Candidate(
-      @Nullable Index index, List<KeySpan> spans, AccessPath.Direction direction, int score) {}
+      @Nullable Index index, List<KeySpan> spans, AccessPath.Direction direction, int score) {
+    boolean narrows() {
+      return spans.getFirst().isBounded() || (index != null && index.predicate() != null);
+    }
+  }
 
   private final Table table;
   private final Expr shardKey;
@@ -61,7 +73,7 @@ public final class AccessChooser {
                     span.prefix().stream()
                         .flatMap(List::stream)
                         .anyMatch(value -> probe.key().contains(value.expr())));
-    return serves ? path(best, probe) : choose(order, false);
+    return serves ? path(best, probe, candidates(order, false), order) : choose(order, false);
   }
 
   /**
@@ -71,33 +83,77 @@ public final class AccessChooser {
    *     reading for its order alone
    */
   public AccessPath choose(List<Index.Part> order, boolean limited) {
-    return path(best(order, limited), null);
+    List<Candidate> all = candidates(order, limited);
+    return path(best(all), null, all, order);
   }
 
-  private AccessPath path(Candidate best, @Nullable Probe probe) {
+  private AccessPath path(
+      Candidate best, @Nullable Probe probe, List<Candidate> all, List<Index.Part> order) {
+    boolean ordersRows = order.stream().anyMatch(part -> !constraints.fixes(part.value()));
+    return path(
+        best,
+        probe,
+        rivals(best, all, ordersRows)
+            .map(rival -> path(rival, null, List.of(), ordersRows))
+            .toList(),
+        ordersRows);
+  }
+
+  private Stream<Candidate> rivals(Candidate best, List<Candidate> all, boolean ordersRows) {
+    if (best.score() >= 4 * WHOLE_UNIQUE_KEY
+        || filter.stream().anyMatch(each -> Exprs.volatility(each) == Volatility.VOLATILE)) {
+      return Stream.empty();
+    }
+    Stream<Candidate> indexes =
+        all.stream()
+            .skip(1)
+            .filter(each ->
+                each.narrows()
+                    || (ordersRows && each.direction() != AccessPath.Direction.UNORDERED))
+            .sorted(Comparator.comparingInt(Candidate::score).reversed())
+            .limit(MOST_RIVAL_INDEXES);
+    return Stream.concat(Stream.of(all.getFirst()), indexes)
+        .filter(each -> !Objects.equals(each.index(), best.index()))
+        .filter(
+            each -> each.spans().stream().mapToLong(KeySpan::size).sum() <= MOST_RANGES_OF_A_RIVAL);
+  }
+
+  private AccessPath path(
+      Candidate best, @Nullable Probe probe, List<AccessPath> rivals, boolean ordersRows) {
     return new AccessPath(
         table,
         best.index(),
         best.spans(),
         filter.isEmpty() ? null : filter.size() == 1 ? filter.getFirst() : new Expr.And(filter),
         best.direction(),
-        probe);
+        probe,
+        rivals,
+        ordersRows);
   }
 
   private Candidate best(List<Index.Part> order, boolean limited) {
-    Candidate best = candidate(null, keyParts(table), order);
+    return best(candidates(order, limited));
+  }
+
+  /** The first of the best wins. */
+  private static Candidate best(List<Candidate> all) {
+    return Collections.max(all, Comparator.comparingInt(Candidate::score));
+  }
+
+  /** Returns the primary key, and then each index that is of any use. */
+  private List<Candidate> candidates(List<Index.Part> order, boolean limited) {
+    List<Candidate> all = new ArrayList<>();
+    all.add(candidate(null, keyParts(table), order));
     for (Index stored : table.indexes()) {
       Index index = stored.map(IndexZones::withoutCurrent);
       if (index.predicate() == null || constraints.implies(index.predicate())) {
         Candidate candidate = candidate(index, index.parts(), order);
-        boolean useful =
-            candidate.spans().getFirst().isBounded() || index.predicate() != null || limited;
-        if (useful && candidate.score() > best.score()) {
-          best = candidate;
+        if (candidate.narrows() || limited) {
+          all.add(candidate);
         }
       }
     }
-    return best;
+    return all;
   }
 
   private static List<Index.Part> keyParts(Table table) {
@@ -152,7 +208,7 @@ public final class AccessChooser {
             unique
                     && span.prefix().size() == parts.size()
                     && span.prefix().stream().noneMatch(List::isEmpty)
-                ? 1000
+                ? WHOLE_UNIQUE_KEY
                 : 4 * span.prefix().size()
                     + (span.lower() == null ? 0 : 1)
                     + (span.upper() == null ? 0 : 1))

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index null for the primary key
  * @param probe set if the spans stand for each key of a join's batch
+ * @param rivals other paths to all rows that pass the filter, which a shard may find cheaper
+ * @param ordersRows whether some order was asked for that not every path has
  */
 public record AccessPath(
     Table table,
@@ -21,7 +23,9 @@ public record AccessPath(
     List<KeySpan> spans,
     @Nullable Expr filter,
     Direction direction,
-    @Nullable Probe probe) {
+    @Nullable Probe probe,
+    List<AccessPath> rivals,
+    boolean ordersRows) {
   /** How a scan relates to the order that was asked for. */
   public enum Direction {
     FORWARD,

@@ -15,6 +15,7 @@ import io.anabranch.model.row.RowFormat;
 import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
@@ -23,6 +24,7 @@ import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Operation.Assignment;
 import io.anabranch.protocol.sql.Operation.Source;
 import io.anabranch.protocol.sql.Plan;
+import io.anabranch.protocol.sql.Rivals;
 import io.anabranch.protocol.sql.Tuple;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,7 @@ public final class CompiledPlan {
   private static final long HEAP_PER_NODE = 150;
 
   private final Plan.Definition definition;
+  private final Table table;
   private final Layout layout;
   private final RowCodec codec;
   private final @Nullable Source source;
@@ -132,6 +135,7 @@ public final class CompiledPlan {
     long nodes = parts.nodes();
     this.heapBytes = nodes < MANY_NODES ? 0 : HEAP_PER_NODE * nodes;
     this.definition = definition;
+    this.table = rules.table();
     this.layout = rules.layout();
     this.codec = rules.codec();
     this.source = parts.source();
@@ -281,6 +285,16 @@ public final class CompiledPlan {
 
   List<Type> resultTypes() {
     return resultTypes;
+  }
+
+  Table table() {
+    return table;
+  }
+
+  /** Returns the way that the plan names. */
+  Rivals.Way way(Arguments arguments) {
+    boolean sorts = operation() instanceof Operation.Select select && !select.order().isEmpty();
+    return new Rivals.Way(source().index(), arguments.ranges(), source().reverse(), !sorts);
   }
 
   RowCodec codec() {

@@ -7,11 +7,11 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
-import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.row.RowView;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Rivals;
 import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.shard.role.TableReader;
 import java.time.Duration;
@@ -60,7 +60,7 @@ public final class Scan implements Pass {
   private final TableReader table;
   private final OwnRows own;
   private Frame frame;
-  private VisibleRows rows;
+  private ScannedRows rows;
   private final MemoryAccount memory = new MemoryAccount();
   private Sink sink;
   private final boolean filters;
@@ -88,7 +88,11 @@ public final class Scan implements Pass {
 
   private void begin() {
     this.frame = plan.frame(arguments, Steps.boundedForEachRow(this::onCostlyRow, memory::add));
-    this.rows = new VisibleRows(table, plan, arguments, own);
+    Rivals rivals = arguments.rivals();
+    this.rows =
+        rivals == null
+            ? new VisibleRows(table, plan.codec(), plan.way(arguments), arguments.keys(), own)
+            : new Race(plan, arguments, rivals, table, own);
     this.sink = sink(plan, arguments, memory);
     this.ended = arguments.satisfiedBy(0) && plan.operation() instanceof Operation.Select;
   }
@@ -186,7 +190,7 @@ public final class Scan implements Pass {
   }
 
   /** Filters the rows of one slice into the sink. */
-  private final class SliceReader implements RowCursor.Reader {
+  private final class SliceReader implements RowIntake {
     private final LongSupplier nanos;
     private final int mostBytes;
     private final long deadline;
@@ -200,10 +204,27 @@ public final class Scan implements Pass {
 
     @Override
     public boolean read(byte[] row, int from, int length) {
+      if (matches(row, from, length)) {
+        add();
+      }
+      return goesOn();
+    }
+
+    @Override
+    public boolean matches(byte[] row, int from, int length) {
       scanned += ROW_COST_BYTES + length;
       LargeWork.expect(length);
       frame.row(row, from, length);
-      ended = (!filters || plan.matches(frame)) && wanted.test(frame.view()) && !sink.add(frame);
+      return (!filters || plan.matches(frame)) && wanted.test(frame.view());
+    }
+
+    @Override
+    public void add() {
+      ended = !sink.add(frame);
+    }
+
+    @Override
+    public boolean goesOn() {
       frame.makeRoomForRow(0);
       return !ended && scanned < mostBytes && !sink.full() && !isLate();
     }

@@ -5,19 +5,19 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.IndexId;
-import io.anabranch.protocol.sql.Arguments;
-import io.anabranch.protocol.sql.Operation.Source;
+import io.anabranch.protocol.sql.Rivals;
 import io.anabranch.shard.role.TableReader;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** The committed rows at some keys or in some ranges, with a transaction's own writes merged in. */
-final class VisibleRows implements AutoCloseable {
+final class VisibleRows implements ScannedRows {
   private final TableReader table;
-  private final Source source;
+  private final Rivals.Way way;
   private final RowCodec codec;
   private final OwnRows own;
   private final boolean hasWritten;
@@ -29,19 +29,23 @@ final class VisibleRows implements AutoCloseable {
   private Iterator<Map.Entry<Bytes, Bytes>> ownInRange = Collections.emptyIterator();
   private Map.@Nullable Entry<Bytes, Bytes> ownAhead;
 
-  VisibleRows(TableReader table, CompiledPlan plan, Arguments arguments, OwnRows own) {
+  VisibleRows(TableReader table, RowCodec codec, Rivals.Way way, List<Bytes> keys, OwnRows own) {
     this.table = table;
-    this.source = plan.source();
-    this.codec = plan.codec();
+    this.way = way;
+    this.codec = codec;
     this.own = own;
     this.hasWritten = !own.written().isEmpty() || !own.rows().isEmpty();
-    this.keys = (source.reverse() ? arguments.keys().reversed() : arguments.keys()).iterator();
-    this.ranges =
-        (source.reverse() ? arguments.ranges().reversed() : arguments.ranges()).iterator();
+    this.keys = (way.reverse() ? keys.reversed() : keys).iterator();
+    this.ranges = (way.reverse() ? way.ranges().reversed() : way.ranges()).iterator();
+  }
+
+  @Override
+  public boolean showNext(RowIntake intake) {
+    return show(intake);
   }
 
   /** Shows the next rows for as long as the reader wants. Returns false if the rows ran out. */
-  boolean showNext(RowCursor.Reader reader) {
+  boolean show(RowCursor.Reader reader) {
     while (committed == null && keys.hasNext()) {
       Bytes key = keys.next();
       Bytes row = own.written().contains(key) ? own.rows().get(key) : table.get(key);
@@ -69,15 +73,15 @@ final class VisibleRows implements AutoCloseable {
 
   private void open(KeyRange range) {
     close();
-    IndexId index = source.index();
+    IndexId index = way.index();
     RowCursor cursor =
         index == null
-            ? table.scan(range, source.reverse())
-            : table.scanIndex(index, range, source.reverse());
+            ? table.scan(range, way.reverse())
+            : table.scanIndex(index, range, way.reverse());
     committed = cursor;
     mustAdvance = true;
     NavigableMap<Bytes, Bytes> rows = OwnRows.within(own.rows(), range);
-    ownInRange = (source.reverse() ? rows.descendingMap() : rows).entrySet().iterator();
+    ownInRange = (way.reverse() ? rows.descendingMap() : rows).entrySet().iterator();
     ownAhead = ownInRange.hasNext() ? ownInRange.next() : null;
   }
 
@@ -97,7 +101,7 @@ final class VisibleRows implements AutoCloseable {
     }
     Map.Entry<Bytes, Bytes> mine = ownAhead;
     if (mine != null
-        && (!committedAhead || (mine.getKey().compareTo(cursor.key()) < 0) != source.reverse())) {
+        && (!committedAhead || (mine.getKey().compareTo(cursor.key()) < 0) != way.reverse())) {
       ownAhead = ownInRange.hasNext() ? ownInRange.next() : null;
       return mine.getValue();
     }
@@ -107,8 +111,7 @@ final class VisibleRows implements AutoCloseable {
 
   private boolean advance(RowCursor cursor) {
     while (cursor.next()) {
-      if (!own.written()
-          .contains(source.index() == null ? cursor.key() : codec.key(cursor.value()))) {
+      if (!own.written().contains(way.index() == null ? cursor.key() : codec.key(cursor.value()))) {
         return true;
       }
     }

@@ -4,6 +4,8 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.IndexId;
+import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One table of one database on this shard, as committed. Rows are in the table's layout. */
@@ -14,6 +16,14 @@ public interface TableReader {
 
   /** Returns a cursor whose keys are index entries and whose values are the rows. */
   RowCursor scanIndex(IndexId index, KeyRange range, boolean reverse);
+
+  /**
+   * Guesses how many rows lie in some ranges of an index, or of the primary key if that is null. It
+   * gives nothing for an index that is unfinished or lacks rows, which no scan may then choose.
+   */
+  default OptionalLong estimateRows(@Nullable IndexId index, List<KeyRange> ranges) {
+    return OptionalLong.empty();
+  }
 
   /**
    * Returns the source of a change to a row, where rows can change under their locks.

@@ -9,6 +9,8 @@ import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.role.TableReader;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,11 @@ public final class StagedTable implements TableReader {
     return own == null
         ? untouched
         : new JoinedCursor(new MappedCursor(own, entry -> rowOf(index, entry)), untouched, reverse);
+  }
+
+  @Override
+  public OptionalLong estimateRows(@Nullable IndexId index, List<KeyRange> ranges) {
+    return below.estimateRows(index, ranges);
   }
 
   @Override

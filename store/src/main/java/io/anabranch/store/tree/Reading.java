@@ -160,6 +160,11 @@ public final class Reading implements Snapshot {
     public Tally tally() {
       return Tally.decode(read(Space.TALLIES, Tally.key(space())));
     }
+
+    @Override
+    public long size(KeyRange range) {
+      return rocks.size(space(), range);
+    }
   }
 
   private final class Past implements StoredTree.Part {
@@ -186,6 +191,11 @@ public final class Reading implements Snapshot {
     public Tally tally() {
       return frozen.tally();
     }
+
+    @Override
+    public long size(KeyRange range) {
+      return rocks.size(frozen.live(), range);
+    }
   }
 
   /** Entries of which only the tally is known. */
@@ -203,6 +213,11 @@ public final class Reading implements Snapshot {
     @Override
     public Tally tally() {
       return written.tally();
+    }
+
+    @Override
+    public long size(KeyRange range) {
+      return written.size(range);
     }
   }
 

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Presents the three spaces of a tree, live or frozen, as one tree. */
 record StoredTree(Spaces.Form form, Part entries, Part reasons, Part claims, @Nullable Slots slots)
     implements TreeReader {
+  private static final int MOST_SAMPLED_RANGES = 32;
+
   /** One readable space. */
   interface Part {
     @Nullable Bytes get(Bytes key);
@@ -26,6 +28,9 @@ record StoredTree(Spaces.Form form, Part entries, Part reasons, Part claims, @Nu
     RowCursor scan(KeyRange range, SpaceScan.Order order);
 
     Tally tally();
+
+    /** Estimates the bytes that a range takes now. */
+    long size(KeyRange range);
   }
 
   @Override
@@ -44,6 +49,17 @@ record StoredTree(Spaces.Form form, Part entries, Part reasons, Part claims, @Nu
   @Override
   public long count() {
     return entries.tally().count();
+  }
+
+  @Override
+  public long estimate(List<KeyRange> ranges) {
+    int samples = Math.min(ranges.size(), MOST_SAMPLED_RANGES);
+    double bytes = 0;
+    for (int i = 0; i < samples; i++) {
+      bytes += entries.size(ranges.get((int) ((long) i * ranges.size() / samples)));
+    }
+    double share = bytes * ranges.size() / Math.max(1, samples * entries.size(KeyRange.ALL));
+    return Math.round(count() * (ranges.contains(KeyRange.ALL) ? 1 : Math.min(1, share)));
   }
 
   @Override
