@@ -218,7 +218,7 @@ final class Race implements ScannedRows {
     }
 
     double standing() {
-      return mayEndEarly() ? spent() : Math.max(spent(), estimate);
+      return Math.max((double) spent(), mayEndEarly() ? 0 : estimate);
     }
 
     /** Returns false if the scan has all its rows. */
