@@ -20,6 +20,8 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.net.tcp.ClientPorts;
+import io.anabranch.net.tcp.ClientTls;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.control.HealthRequests;
@@ -34,7 +36,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,7 @@ public final class Gateway implements AutoCloseable {
    */
   public record Settings(
       InetSocketAddress listen,
-      @Nullable SSLContext tls,
+      @Nullable ClientTls tls,
       boolean branches,
       Path scratch,
       TablePlacement placement,
@@ -62,7 +63,7 @@ public final class Gateway implements AutoCloseable {
       @Nullable Path usersFile,
       @Nullable Path statementsFile) {
     public Settings(
-        InetSocketAddress listen, @Nullable SSLContext tls, boolean branches, Path scratch) {
+        InetSocketAddress listen, @Nullable ClientTls tls, boolean branches, Path scratch) {
       this(listen, tls, branches, scratch, TablePlacement.SHARDED, List.of(), null, null);
     }
   }
@@ -85,7 +86,11 @@ public final class Gateway implements AutoCloseable {
 
   /** Starts listening. It waits for no other node. */
   public static Gateway start(
-      Settings settings, Topology topology, Transport transport, Scheduler scheduler) {
+      Settings settings,
+      Topology topology,
+      Transport transport,
+      ClientPorts ports,
+      Scheduler scheduler) {
     try {
       Files.createDirectories(settings.scratch());
     } catch (IOException e) {
@@ -123,7 +128,13 @@ public final class Gateway implements AutoCloseable {
         };
     Listener listener =
         new Listener(
-            settings.listen(), settings.tls(), scheduler, messages, settings.usersFile(), services);
+            settings.listen(),
+            ports,
+            settings.tls(),
+            scheduler,
+            messages,
+            settings.usersFile(),
+            services);
     sessions.start();
     listener.start();
     return new Gateway(

@@ -12,6 +12,8 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.net.memory.MemoryNetwork;
+import io.anabranch.net.tcp.ClientPorts;
+import io.anabranch.net.tcp.ClientTls;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
@@ -40,7 +42,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -102,6 +103,7 @@ class LoginTest {
         NodeKind.ANY,
         (_, resolve) -> CompletableFuture.completedFuture(BRANCHES.get(resolve.name())));
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var ports = ClientPorts.apart();
     var tls = selfSigned(folder);
     starter =
         branches ->
@@ -109,6 +111,7 @@ class LoginTest {
                 new Gateway.Settings(address, tls, branches, folder),
                 new Topology(shards, shards, List.of(new NodeId("catalog"))),
                 network.join(new NodeId("gateway"), NodeKind.PRODUCTION_GATEWAY),
+                ports,
                 scheduler);
   }
 
@@ -390,7 +393,7 @@ class LoginTest {
         .isEqualTo(state);
   }
 
-  private static SSLContext selfSigned(Path folder) throws Exception {
+  private static ClientTls selfSigned(Path folder) throws Exception {
     Path store = folder.resolve("keys.p12");
     new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
@@ -409,8 +412,6 @@ class LoginTest {
     keys.init(
         KeyStore.getInstance(store.toFile(), STORE_PASSWORD.toCharArray()),
         STORE_PASSWORD.toCharArray());
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(keys.getKeyManagers(), null, null);
-    return context;
+    return new ClientTls(keys);
   }
 }

@@ -9,6 +9,8 @@ import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
+import io.anabranch.net.tcp.ClientPorts;
+import io.anabranch.net.tcp.ClientTls;
 import io.anabranch.node.warm.GatewayRehearsal;
 import io.anabranch.protocol.control.HealthRequests.ReadSqlAddress;
 import io.anabranch.protocol.control.HealthRequests.SqlAddress;
@@ -31,9 +33,11 @@ record GatewayService(Gateway gateway) implements Service {
     node.keepConnectedToShards(Lane.FOREGROUND);
     node.keepConnectedToShards(Lane.CONTROL);
     node.topology().catalog().forEach(id -> node.transport().keepConnected(id, Lane.FOREGROUND));
+    ClientTls tls = config.needsTls() ? new ClientTls(node.credentials().keys()) : null;
+    ClientPorts ports = node.transport().clientPorts();
     // As on shard nodes, a cluster without replicas promises nothing of a restart.
     if (config.cluster() == Cluster.PRODUCTION && node.cluster().replicas() > 1) {
-      GatewayRehearsal.run(node.clientTls(), node.folder().scratch());
+      GatewayRehearsal.run(ports, tls, node.folder().scratch());
     }
     var address = new SqlAddress(sqlAddress(config), config.needsTls());
     node.transport()
@@ -45,7 +49,7 @@ record GatewayService(Gateway gateway) implements Service {
     var settings =
         new Gateway.Settings(
             config.listenAddress(config.clientPort()),
-            node.clientTls(),
+            tls,
             config.cluster() == Cluster.BRANCH,
             node.folder().scratch(),
             TablePlacement.valueOf(node.cluster().placement().name()),
@@ -57,7 +61,7 @@ record GatewayService(Gateway gateway) implements Service {
             node.folder().users(),
             node.folder().resolve("statements"));
     return new GatewayService(
-        Gateway.start(settings, node.topology(), node.transport(), node.scheduler()));
+        Gateway.start(settings, node.topology(), node.transport(), ports, node.scheduler()));
   }
 
   @Override

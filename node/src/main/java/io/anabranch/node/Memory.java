@@ -161,6 +161,10 @@ public final class Memory {
       // Their number follows the machine's cores, and each takes tens of megabytes while it works.
       options.add("-XX:CICompilerCount=2");
     }
+    if (node.role() == NodeRole.GATEWAY) {
+      // Its sessions are guests of the network's threads.
+      options.add("--add-opens=java.base/java.lang=ALL-UNNAMED");
+    }
     if (node.role() == NodeRole.SHARD) {
       options.addAll(QUIET_COMPILER);
       if (node.cluster() == Cluster.PRODUCTION) {

@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  * are any, so that a call costs no timer of its own and an idle route costs nothing.
  */
 final class Route implements LeaderFinder.Listener {
-  private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
   private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long SHORTEST_TRY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int REDIRECTS_WITHOUT_PAUSE = 2;
 
   private final Scheduler scheduler;
+  private final Rounds rounds;
   private final int shard;
   private final Supplier<List<NodeId>> replicas;
   private final boolean detours;
@@ -52,6 +52,7 @@ final class Route implements LeaderFinder.Listener {
   Route(
       Transport transport,
       Scheduler scheduler,
+      Rounds rounds,
       int shard,
       Supplier<List<NodeId>> replicas,
       boolean detours,
@@ -61,6 +62,7 @@ final class Route implements LeaderFinder.Listener {
     this.historyLost = historyLost;
     this.detours = detours && replicas.get().size() > 1;
     this.scheduler = scheduler;
+    this.rounds = rounds;
     this.shard = shard;
     this.replicas = replicas;
     this.finder = new LeaderFinder(transport, shard, this.replicas, this);
@@ -89,7 +91,7 @@ final class Route implements LeaderFinder.Listener {
       send = call.nextTry();
       if (!watching) {
         watching = true;
-        scheduler.after(WATCH_INTERVAL).thenRun(this::watch);
+        rounds.add(this::watch);
       }
     }
     send.run();
@@ -192,7 +194,7 @@ final class Route implements LeaderFinder.Listener {
       }
       watching = !calls.isEmpty();
       if (watching) {
-        scheduler.after(WATCH_INTERVAL).thenRun(this::watch);
+        rounds.add(this::watch);
       }
     }
     actions.forEach(Runnable::run);
@@ -250,7 +252,7 @@ final class Route implements LeaderFinder.Listener {
       sentNanos = scheduler.nanos();
       Duration timeout =
           Duration.ofNanos(
-              Math.clamp(deadlineNanos - sentNanos, WATCH_INTERVAL.toNanos(), tryNanos));
+              Math.clamp(deadlineNanos - sentNanos, Rounds.INTERVAL.toNanos(), tryNanos));
       return () ->
           finder
               .send(to, request.apply(repeated), timeout, witness)

@@ -51,12 +51,14 @@ public final class Router {
       boolean witnesses) {
     this.transport = transport;
     this.scheduler = scheduler;
+    var rounds = new Rounds(scheduler);
     for (int shard = 0; shard < replicas.size(); shard++) {
       int number = shard;
       routes.add(
           new Route(
               transport,
               scheduler,
+              rounds,
               shard,
               () -> replicas.get(number),
               detours,

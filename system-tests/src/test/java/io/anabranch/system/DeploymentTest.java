@@ -62,7 +62,7 @@ class DeploymentTest {
     environment =
         Map.of(
             "JAVA_TOOL_OPTIONS",
-            "-Xmx512m -Djdk.net.hosts.file=" + hosts,
+            "-Xmx512m --add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.net.hosts.file=" + hosts,
             "ANABRANCH_DIR",
             folder.toString());
     var text = new StringBuilder("version = 1\nshards = 2\n");

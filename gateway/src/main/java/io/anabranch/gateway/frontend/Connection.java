@@ -6,12 +6,14 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Work;
-import io.anabranch.gateway.wire.ClientInput;
 import io.anabranch.gateway.wire.FatalException;
 import io.anabranch.gateway.wire.Message;
 import io.anabranch.gateway.wire.MessageReader;
 import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.net.CallException;
+import io.anabranch.net.tcp.ClientSocket;
+import io.anabranch.net.tcp.ClientTls;
+import io.anabranch.net.tcp.Guest;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.Activity;
@@ -19,15 +21,13 @@ import io.anabranch.protocol.control.ScramVerifier;
 import io.anabranch.protocol.control.SqlUsers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /** One client's socket, from the first packet to the last. */
@@ -42,13 +42,12 @@ final class Connection {
   private record Login(Session session, ScramVerifier verifier, Knowledge knowledge) {}
 
   private final Listener listener;
-  private final Socket socket;
+  private final ClientSocket socket;
   private final int id;
   private final int secret;
-  private volatile ClientInput bytes;
-  private MessageReader input;
-  private MessageWriter output;
-  private @Nullable SSLSocket encrypted;
+  private final MessageReader input;
+  private final MessageWriter output;
+  private @Nullable SSLSession encrypted;
   private volatile @Nullable Login login;
   private volatile @Nullable SqlException dismissal;
 
@@ -64,16 +63,13 @@ final class Connection {
   /** What the session did when the listener last looked. */
   private Activity lastSeen = Activity.NONE;
 
-  Connection(Listener listener, Socket socket, int id, int secret) throws IOException {
+  Connection(Listener listener, ClientSocket socket, int id, int secret) {
     this.listener = listener;
     this.socket = socket;
     this.id = id;
     this.secret = secret;
-    socket.setTcpNoDelay(true);
-    socket.setKeepAlive(true);
-    this.bytes = new ClientInput(socket);
-    this.input = new MessageReader(bytes, listener.messageRoom, this::dismissStalled);
-    this.output = new MessageWriter(input.watching(socket.getOutputStream()));
+    this.input = new MessageReader(socket.input(), listener.messageRoom, this::dismissStalled);
+    this.output = new MessageWriter(input.watching(socket.output()));
   }
 
   void serve() throws IOException {
@@ -103,10 +99,6 @@ final class Connection {
     } finally {
       deadline.cancel(false);
       input.close();
-    }
-    if (encrypted != null) {
-      // This sends TLS's close_notify, without which libpq takes a cancel request to have failed.
-      encrypted.shutdownOutput();
     }
   }
 
@@ -187,7 +179,7 @@ final class Connection {
   synchronized void dismiss(SqlException reason) {
     if (!closing) {
       closing = true;
-      listener.scheduler.after(FAREWELL_TIME).thenRun(this::closeSocket);
+      listener.scheduler.after(FAREWELL_TIME).thenRun(socket::abort);
     }
     SqlException first = Objects.requireNonNullElse(dismissal, reason);
     dismissal = first;
@@ -195,11 +187,7 @@ final class Connection {
     if (current != null) {
       current.session().cancellation().dismiss(first);
     }
-    try {
-      socket.shutdownInput();
-    } catch (IOException alreadyClosed) {
-      /* Then there is nothing left to end. */
-    }
+    socket.stopReading();
   }
 
   void terminate() {
@@ -208,25 +196,14 @@ final class Connection {
             SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
   }
 
-  private void closeSocket() {
-    try {
-      socket.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Returns whether one statement has been running since the last call. */
-  boolean runsSameStatement() {
+  /** Ends a statement that has been running since the last call, if nobody waits for it. */
+  void dismissIfClientHasGone() {
     Login current = login;
     Activity earlier = lastSeen;
     lastSeen = current == null ? Activity.NONE : current.session().activity();
-    return lastSeen.state() == Activity.State.ACTIVE && lastSeen.equals(earlier);
-  }
-
-  /** Under TLS this may wait for as long as the client does not read. */
-  void dismissIfClientHasGone() {
-    if (bytes.hasEnded()) {
+    if (socket.hasEnded()
+        && lastSeen.state() == Activity.State.ACTIVE
+        && lastSeen.equals(earlier)) {
       dismiss(new SqlException(SqlState.CONNECTION_FAILURE, "connection to client lost"));
     }
   }
@@ -240,7 +217,7 @@ final class Connection {
 
   /** Settles encryption, and returns the startup packet, unless the client only came to cancel. */
   private Optional<Startup> negotiate() throws IOException {
-    SSLContext tls = listener.tls;
+    ClientTls tls = listener.tls;
     for (int requests = 0; requests < 3; requests++) {
       Message packet = input.startupPacket();
       int code = packet.int32();
@@ -264,15 +241,11 @@ final class Connection {
     throw Message.violation("too many requests for encryption");
   }
 
-  private void encrypt(SSLContext tls) throws IOException {
+  private void encrypt(ClientTls tls) throws IOException {
     if (input.hasBuffered()) {
       throw Message.violation("received unencrypted data after SSL request");
     }
-    output.answer('S');
-    encrypted = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, true);
-    bytes = new ClientInput(encrypted);
-    input = new MessageReader(bytes, listener.messageRoom, this::dismissStalled);
-    output = new MessageWriter(input.watching(encrypted.getOutputStream()));
+    encrypted = socket.encrypt(tls, 'S');
   }
 
   private Startup startup(int version, Message packet) {
@@ -301,8 +274,7 @@ final class Connection {
       }
       throw e;
     }
-    Bytes channel =
-        encrypted == null ? null : ChannelBinding.of(encrypted.getSession()).orElse(null);
+    Bytes channel = encrypted == null ? null : ChannelBinding.of(encrypted).orElse(null);
     // The client sets the pace of the exchange, so the user may have been removed meanwhile.
     if (!Scram.authenticate(verifier, channel, input, output)
         || !verifier.equals(knowledge.users().verifier(startup.user()))) {
@@ -327,7 +299,7 @@ final class Connection {
     listener.sessions.add(
         id,
         new ListedSession(
-            this, socket, session, knowledge.users(), listener.scheduler.epochMillis()));
+            this, socket.client(), session, knowledge.users(), listener.scheduler.epochMillis()));
     dismissIfVoid();
     output.begin('S').string("session_authorization").string(startup.user()).end();
     output.begin('K').int32(id).int32(secret).end();
@@ -338,6 +310,9 @@ final class Connection {
     try (Conversation conversation = new Conversation(session, statements, input, output)) {
       conversation.ready();
       while (proceed(conversation.isIdle())) {
+        if (!conversation.isInBatch()) {
+          Guest.comeBack();
+        }
         Message message =
             next(
                 session.work().status() == Work.Status.IDLE
@@ -354,9 +329,9 @@ final class Connection {
 
   /** The limit ends with the wait, since a statement such as COPY reads further messages itself. */
   private Message next(Duration idleLimit) {
-    bytes.limitWaits(idleLimit);
+    socket.limitWaits(idleLimit);
     Message message = input.next();
-    bytes.limitWaits(Duration.ZERO);
+    socket.limitWaits(Duration.ZERO);
     return message;
   }
 

@@ -118,6 +118,10 @@ final class Conversation implements AutoCloseable {
     return true;
   }
 
+  boolean isInBatch() {
+    return inBatch;
+  }
+
   boolean isIdle() {
     return !inBatch && work.status() == Work.Status.IDLE;
   }

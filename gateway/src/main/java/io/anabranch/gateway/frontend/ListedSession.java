@@ -5,12 +5,12 @@ import io.anabranch.gateway.session.Session;
 import io.anabranch.protocol.control.SessionRequests.SessionReport;
 import io.anabranch.protocol.control.SessionRequests.Viewer;
 import io.anabranch.protocol.sql.TransactionId;
-import java.net.Socket;
+import java.net.InetSocketAddress;
 import java.util.List;
 
 /** A connection's session, as the directory sees and stops it. */
 record ListedSession(
-    Connection connection, Socket socket, Session session, Users users, long started)
+    Connection connection, InetSocketAddress client, Session session, Users users, long started)
     implements SessionDirectory.Entry {
   @Override
   public SessionReport report() {
@@ -18,8 +18,8 @@ record ListedSession(
         session.id(),
         session.user(),
         session.databaseName(),
-        socket.getInetAddress().getHostAddress(),
-        socket.getPort(),
+        client.getAddress().getHostAddress(),
+        client.getPort(),
         started,
         session.activity());
   }

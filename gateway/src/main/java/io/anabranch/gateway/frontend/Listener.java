@@ -9,14 +9,16 @@ import io.anabranch.gateway.limits.MessageRoom;
 import io.anabranch.gateway.session.Services;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.net.tcp.ClientPorts;
+import io.anabranch.net.tcp.ClientSocket;
+import io.anabranch.net.tcp.ClientTls;
+import io.anabranch.net.tcp.Guest;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.SqlUsers;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -24,14 +26,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts clients, and gives each a virtual thread that blocks on its socket. */
+/** Accepts clients, and gives each a {@link Guest} that blocks on its socket. */
 public final class Listener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
 
@@ -53,24 +55,27 @@ public final class Listener implements AutoCloseable {
   private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
 
   final Scheduler scheduler;
-  final @Nullable SSLContext tls;
+  final @Nullable ClientTls tls;
   final MessageRoom messageRoom;
   final SessionDirectory sessions;
   private final Supplier<Services> freshServices;
-  private final ServerSocket server;
+  private final ClientPorts.Port server;
   private final Map<Integer, Connection> connections =
       Metrics.gaugeMapSize("anabranch.gateway.connections", List.of(), new ConcurrentHashMap<>());
+  private final Semaphore sockets = new Semaphore(Limits.CONNECTIONS + SPARE_SOCKETS);
   private final SecureRandom random = new SecureRandom();
   private final NewestUsers newestUsers;
   private Knowledge knowledge;
 
   public Listener(
       InetSocketAddress address,
-      @Nullable SSLContext tls,
+      ClientPorts ports,
+      @Nullable ClientTls tls,
       Scheduler scheduler,
       MessageRoom messageRoom,
       @Nullable Path usersFile,
       Supplier<Services> freshServices) {
+    Guest.requirePossible();
     this.scheduler = scheduler;
     this.freshServices = freshServices;
     this.tls = tls;
@@ -79,16 +84,14 @@ public final class Listener implements AutoCloseable {
     knowledge = freshKnowledge();
     sessions = knowledge.services().sessions();
     try {
-      server = new ServerSocket();
-      server.setReuseAddress(true);
-      server.bind(address, Limits.CONNECTIONS);
+      server = ports.bind(address, Limits.CONNECTIONS, this::accept);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot listen for SQL on " + address, e);
     }
   }
 
   public void start() {
-    background("sql-listener", this::acceptAll);
+    server.startAccepting();
     background("sql-users", this::watchUsers);
     background("sql-names", this::watchNames);
     background("sql-history", this::watchHistory);
@@ -97,7 +100,7 @@ public final class Listener implements AutoCloseable {
   }
 
   public int port() {
-    return server.getLocalPort();
+    return server.number();
   }
 
   /** Returns why clients cannot log in, or null if they can. */
@@ -115,11 +118,7 @@ public final class Listener implements AutoCloseable {
   /** Stops accepting, and waits a while for open transactions to end. */
   @Override
   public void close() {
-    try {
-      server.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    server.close();
     var reason =
         new SqlException(
             SqlState.ADMIN_SHUTDOWN, "terminating connection because the gateway is stopping");
@@ -169,40 +168,33 @@ public final class Listener implements AutoCloseable {
     }
   }
 
-  private void acceptAll() {
-    while (!server.isClosed()) {
-      try {
-        Socket socket = server.accept();
-        int id = sessions.newPid();
-        if (connections.size() < Limits.CONNECTIONS + SPARE_SOCKETS) {
-          background("sql-session", () -> serve(socket, id));
-        } else {
-          socket.close();
-        }
-      } catch (IOException e) {
-        if (!server.isClosed()) {
-          LOG.warn("Cannot accept a SQL connection: {}", e.toString());
-          scheduler.sleep(PAUSE);
-        }
-      }
+  private void accept(ClientSocket socket) {
+    if (sockets.tryAcquire()) {
+      Guest.start("sql-session", () -> serve(socket));
+    } else {
+      socket.abort();
     }
   }
 
-  private void serve(Socket socket, int id) {
+  private void serve(ClientSocket socket) {
+    int id = sessions.newPid();
     try (socket) {
       Connection connection = new Connection(this, socket, id, random.nextInt());
       connections.put(id, connection);
       connection.serve();
     } catch (IOException | UncheckedIOException e) {
       LOG.debug("Lost a SQL connection", e);
+    } catch (RuntimeException | Error e) {
+      LOG.error("A SQL connection failed", e);
     } finally {
       connections.remove(id);
       sessions.remove(id);
+      sockets.release();
     }
   }
 
   private void watchUsers() {
-    while (!server.isClosed()) {
+    while (server.isOpen()) {
       try {
         Knowledge present = knowledge();
         SqlUsers current = present.users().refresh();
@@ -219,7 +211,7 @@ public final class Listener implements AutoCloseable {
 
   /** A name is looked up only at login, when a dropped branch may just have returned with it. */
   private void watchNames() {
-    while (!server.isClosed()) {
+    while (server.isOpen()) {
       try {
         Set<DatabaseId> open =
             connections.values().stream()
@@ -239,25 +231,21 @@ public final class Listener implements AutoCloseable {
    * while one is down a question waits for it.
    */
   private void watchHistory() {
-    while (!server.isClosed()) {
+    while (server.isOpen()) {
       knowledge().services().cluster().checkHistory(HISTORY_CHECK_GAP);
       scheduler.sleep(HISTORY_CHECK_GAP);
     }
   }
 
   private void watchClients() {
-    while (!server.isClosed()) {
-      for (Connection connection : connections.values()) {
-        if (connection.runsSameStatement()) {
-          background("sql-client", connection::dismissIfClientHasGone);
-        }
-      }
+    while (server.isOpen()) {
+      connections.values().forEach(Connection::dismissIfClientHasGone);
       scheduler.sleep(CLIENT_CHECK_GAP);
     }
   }
 
   private void greetGateways() {
-    while (!server.isClosed()) {
+    while (server.isOpen()) {
       sessions.greet();
       scheduler.sleep(SessionDirectory.GREETING_GAP);
     }

@@ -11,6 +11,7 @@ import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.IndexWait;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Work;
+import io.anabranch.net.tcp.Guest;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.sql.StatementRequests;
@@ -153,6 +154,9 @@ final class PlanRunner {
   private Portal.Started attempt(
       Portal portal, SharedStatement statement, Planned plan, boolean alone) {
     wasSent = false;
+    if (plan.readsCatalogs()) {
+      Guest.stepAside();
+    }
     List<ResultColumn> columns =
         plan.columns() == null ? null : portal.statement.expected(plan.columns());
     boolean reshaped = columns != null && !columns.equals(plan.columns());

@@ -16,6 +16,7 @@ import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
+import io.anabranch.net.tcp.Guest;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.sql.syntax.Copy;
@@ -284,6 +285,7 @@ final class PortalRunner {
   }
 
   private Portal.Started ddl(Ddl ddl, Parsed parsed, boolean alone) {
+    Guest.stepAside();
     if ((ddl instanceof Ddl.CreateIndex create && create.concurrently())
         || (ddl instanceof Ddl.DropIndex drop && drop.concurrently())) {
       work.requireNoBlock(ddl.tag() + " CONCURRENTLY");
@@ -294,6 +296,7 @@ final class PortalRunner {
   }
 
   private Portal.Started copyIn(Copy.In copy, boolean alone) {
+    Guest.stepAside();
     work.requireWritable("COPY FROM");
     session.isolation().statementStarts(false);
 

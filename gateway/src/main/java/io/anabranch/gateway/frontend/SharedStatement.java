@@ -13,6 +13,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
+import io.anabranch.net.tcp.Guest;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Copy;
@@ -219,6 +220,7 @@ final class SharedStatement {
       List<@Nullable Type> types,
       Map<Integer, Integer> arrayCapacities,
       Session session) {
+    Guest.stepAside();
     Statement toPlan =
         switch (statement()) {
           case SessionStatement.Declare declare -> declare.query();

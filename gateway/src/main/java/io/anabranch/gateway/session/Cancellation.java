@@ -4,6 +4,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.wire.FatalException;
+import io.anabranch.net.tcp.Guest;
 import io.anabranch.protocol.client.ShardSession;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -86,10 +87,9 @@ public final class Cancellation {
    * Fails if the statement is cancelled. Loops call it for each row, so it also lets other sessions
    * run: nothing else takes the processor from a virtual thread.
    */
-  @SuppressWarnings("ThreadPriorityCheck")
   public void check() {
     if (++checks % CHECKS_PER_TURN == 0) {
-      Thread.yield();
+      Guest.stepAside();
     }
     if (requested()) {
       throw error();

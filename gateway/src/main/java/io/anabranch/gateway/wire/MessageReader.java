@@ -3,6 +3,7 @@ package io.anabranch.gateway.wire;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MessageRoom;
+import io.anabranch.net.tcp.Guest;
 import java.io.EOFException;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -130,6 +131,7 @@ public final class MessageReader implements AutoCloseable {
           "a message of " + length + " bytes is over the limit of " + maxBytes + " bytes");
     }
     if (length > buffer.length) {
+      Guest.stepAside();
       if (place.take(length, type == 'B' ? PARAMETER_COPIES : 1)) {
         return new Message(type, ByteBuffer.wrap(largeBody(length)));
       }

@@ -178,6 +178,10 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
     link(to, lane).keepConnected();
   }
 
+  public ClientPorts clientPorts() {
+    return new ClientPorts(endpoint.promptThreads());
+  }
+
   /** Lets a worker call peers in this node's name. */
   public void delegateTo(Worker nodesWorker) {
     worker = nodesWorker;
@@ -273,8 +277,8 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
         new Route(to, lane), route -> new Link(endpoint, route.peer(), route.lane()));
   }
 
-  private static EventLoopGroup threads(String name, int count) {
+  static EventLoopGroup threads(String name, int count) {
     return new MultiThreadIoEventLoopGroup(
-        count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+        count, new DefaultThreadFactory(name, true), Host.around(NioIoHandler.newFactory()));
   }
 }

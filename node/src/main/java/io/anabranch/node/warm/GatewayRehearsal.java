@@ -1,5 +1,6 @@
 package io.anabranch.node.warm;
 
+import com.google.common.base.Stopwatch;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.gateway.Gateway;
@@ -7,6 +8,8 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.memory.MemoryNetwork;
+import io.anabranch.net.tcp.ClientPorts;
+import io.anabranch.net.tcp.ClientTls;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Metrics;
 import java.net.InetAddress;
@@ -17,9 +20,9 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,19 +65,31 @@ public final class GatewayRehearsal {
 
   private static final int ROUNDS_ACROSS_SWAPS = 10;
 
-  private GatewayRehearsal() {}
+  /** Clients wait meanwhile, and on a machine that is overloaded it could take a minute. */
+  private static final Duration LIMIT = Duration.ofSeconds(8);
+
+  private final Stopwatch time = Stopwatch.createStarted();
+  private final Duration limit;
+
+  GatewayRehearsal(Duration limit) {
+    this.limit = limit;
+  }
+
+  private boolean hasTime() {
+    return time.elapsed().compareTo(limit) < 0;
+  }
 
   /** Blocks. A failure costs only speed. */
-  public static void run(@Nullable SSLContext tls, Path scratch) {
+  public static void run(ClientPorts ports, @Nullable ClientTls tls, Path scratch) {
     try {
-      play(tls, scratch);
+      new GatewayRehearsal(LIMIT).play(ports, tls, scratch);
     } catch (SQLException | RuntimeException e) {
       LOG.warn("Could not rehearse serving clients", e);
     }
   }
 
   /** Returns the number of rows that its client was told of. */
-  static long play(@Nullable SSLContext tls, Path scratch) throws SQLException {
+  long play(ClientPorts ports, @Nullable ClientTls tls, Path scratch) throws SQLException {
     List<Meter> earlier = Metrics.globalRegistry.getMeters();
     var scheduler = new SystemScheduler();
     String password = UUID.randomUUID().toString();
@@ -89,6 +104,7 @@ public final class GatewayRehearsal {
                   new Gateway.Settings(address, tls, false, scratch),
                   new Topology(shards, shards, shards.getFirst()),
                   network.join(new NodeId("rehearsal-gateway"), NodeKind.PRODUCTION_GATEWAY),
+                  ports,
                   scheduler);
           Connection client = connect(gateway.port(), tls != null, password, "extended");
           Connection simple = connect(gateway.port(), tls != null, password, "simple")) {
@@ -117,13 +133,13 @@ public final class GatewayRehearsal {
   }
 
   /** The driver parses a statement anew for its first few runs, and then prepares it. */
-  private static long send(Connection client) throws SQLException {
+  private long send(Connection client) throws SQLException {
     long rows = 0;
     for (String sql : STATEMENTS) {
       try (PreparedStatement prepared = client.prepareStatement(sql);
           Statement plain = client.createStatement()) {
         boolean isQuery = plain.execute(sql.replace("?", "0"));
-        for (int round = 0; round < (isQuery ? QUERY_ROUNDS : ROUNDS); round++) {
+        for (int round = 0; round < (isQuery ? QUERY_ROUNDS : ROUNDS) && hasTime(); round++) {
           prepared.setLong(1, round);
           rows += prepared.execute() ? 0 : prepared.getUpdateCount();
         }
@@ -133,11 +149,11 @@ public final class GatewayRehearsal {
   }
 
   /** Most of these cross shards, and a few meet a change of leader. */
-  private static long transfer(Connection client, EmptyShards shards) throws SQLException {
+  private long transfer(Connection client, EmptyShards shards) throws SQLException {
     long rows = 0;
     client.setAutoCommit(false);
     try (PreparedStatement update = client.prepareStatement(UPDATE)) {
-      for (int round = 0; round < ROUNDS; round++) {
+      for (int round = 0; round < ROUNDS && hasTime(); round++) {
         if (round % ROUNDS_PER_LEADER == 0) {
           shards.handOver();
         }
@@ -156,13 +172,13 @@ public final class GatewayRehearsal {
    * would throw away the code that all statements run, and it would be compiled again under load.
    * This comes late, since only steps of methods that have run often are noted.
    */
-  private static long crossSwaps(Connection client, EmptyShards shards) throws SQLException {
+  private long crossSwaps(Connection client, EmptyShards shards) throws SQLException {
     long rows = 0;
     for (boolean autocommit : List.of(false, true)) {
       client.setAutoCommit(autocommit);
       for (String sql : STATEMENTS) {
         try (PreparedStatement prepared = client.prepareStatement(sql)) {
-          for (int round = 0; round < ROUNDS_ACROSS_SWAPS; round++) {
+          for (int round = 0; round < ROUNDS_ACROSS_SWAPS && hasTime(); round++) {
             shards.swap(SWAPS.get(round % SWAPS.size()));
             prepared.setLong(1, round);
             rows += prepared.execute() ? 0 : prepared.getUpdateCount();
@@ -177,8 +193,8 @@ public final class GatewayRehearsal {
   }
 
   /** An overload is the worst time to compile that code again. */
-  private static void beRefused(Connection client) throws SQLException {
-    for (int round = 0; round < ROUNDS; round++) {
+  private void beRefused(Connection client) throws SQLException {
+    for (int round = 0; round < ROUNDS && hasTime(); round++) {
       client.setAutoCommit(round % 2 == 0);
       try (PreparedStatement prepared =
           client.prepareStatement(STATEMENTS.get(round % STATEMENTS.size()))) {

@@ -2,9 +2,11 @@ package io.anabranch.node.warm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.net.tcp.ClientPorts;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,8 +16,15 @@ import org.junit.jupiter.api.io.TempDir;
 class GatewayRehearsalTest {
   @Test
   void everyWriteIsAnsweredAndLeavesNoMetric(@TempDir Path folder) throws SQLException {
-    assertThat(GatewayRehearsal.play(null, folder)).isEqualTo(1540);
+    assertThat(new GatewayRehearsal(Duration.ofHours(1)).play(ClientPorts.apart(), null, folder))
+        .isEqualTo(1540);
     assertThat(Metrics.globalRegistry.getMeters())
         .noneMatch(meter -> meter.getId().getName().startsWith("anabranch.gateway"));
+  }
+
+  @Test
+  void itEndsWhenItsTimeIsUp(@TempDir Path folder) throws Exception {
+    assertThat(new GatewayRehearsal(Duration.ZERO).play(ClientPorts.apart(), null, folder))
+        .isZero();
   }
 }
