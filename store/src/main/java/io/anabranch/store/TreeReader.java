@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 public interface TreeReader {
   @Nullable Bytes get(Bytes key);
 
+  /**
+   * Looks several keys up for less than each would cost alone. A null says nothing: that value is
+   * missing, large or on the disk, and is left to {@link #get}.
+   */
+  List<@Nullable Bytes> peek(List<Bytes> keys);
+
   RowCursor scan(KeyRange range, boolean reverse);
 
   /** Returns the number of entries, in constant time. */

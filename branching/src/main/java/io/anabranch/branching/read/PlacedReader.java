@@ -8,7 +8,6 @@ import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
-import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.MappedCursor;
@@ -74,26 +73,9 @@ public final class PlacedReader implements TableReader {
   /** Scans an index for the rows whose keys pass a test. */
   public RowCursor scanIndex(IndexId id, KeyRange range, boolean reverse, Predicate<Bytes> shows) {
     Index index = table.findIndex(id).orElseThrow();
-    KeyCodec codec = KeyCodec.forIndex(index.parts());
-    return new MappedCursor(
-        trees.open(placement.index(id)).scan(range, reverse),
-        entry -> {
-          Bytes key = EntryEncoder.rowKey(codec, entry.key());
-          if (!shows.test(key)) {
-            return null;
-          }
-          Bytes row = rows.get(key);
-          if (row == null && rows.isMisfit(key)) {
-            // An index that a shadow keeps also has the rows that do not fit the shadow.
-            return null;
-          }
-          if (row == null) {
-            throw new SqlException(
-                SqlState.DATA_CORRUPTED,
-                "index \"%s\" has an entry with no row".formatted(index.name()));
-          }
-          return project(row);
-        });
+    var found =
+        new IndexedRows(index, trees.open(placement.index(id)).scan(range, reverse), rows, shows);
+    return projection == null ? found : new MappedCursor(found, entry -> project(entry.value()));
   }
 
   @Override

@@ -23,6 +23,12 @@ public final class JoinedCursor implements RowCursor {
   }
 
   @Override
+  public void expect(long entries) {
+    left.expect(entries);
+    right.expect(entries);
+  }
+
+  @Override
   public boolean next() {
     if (onLeft) {
       leftOpen = left.next();

@@ -20,6 +20,11 @@ public final class MappedCursor implements RowCursor {
   }
 
   @Override
+  public void expect(long entries) {
+    source.expect(entries);
+  }
+
+  @Override
   public boolean next() {
     while (source.next()) {
       Bytes mapped = mapper.value(source);

@@ -10,6 +10,9 @@ public interface RowCursor extends AutoCloseable {
 
   Bytes value();
 
+  /** Says, before the first step, about how many entries will be read. It may then read ahead. */
+  default void expect(long entries) {}
+
   /** Takes one value after another, where it lies. */
   interface Reader {
     /**

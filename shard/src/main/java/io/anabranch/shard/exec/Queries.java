@@ -112,8 +112,13 @@ public final class Queries {
                     database.hasMisfits(source.table(), store)
                         || database.awaits(source.table())
                         || isUnfinished(source, database, store));
-    return unusual
-        ? declined()
+    if (unusual) {
+      return declined();
+    }
+    Scan.Slice whole = reads.linkedAtOnce(statement, plan, transaction);
+    return whole != null
+        ? CompletableFuture.completedFuture(
+            ofNewest(new Reply.Page(whole.results(), 0, List.of(), null, false)))
         : cursors.open(
             query.step(), () -> reads.linked(statement, plan, transaction), this::ofNewest, false);
   }

@@ -10,6 +10,7 @@ import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
+import io.anabranch.shard.query.Brevity;
 import io.anabranch.shard.query.CompiledLink;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.LinkedScan;
@@ -27,6 +28,7 @@ import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.shard.txn.WriteSet;
+import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.rocks.Miss;
@@ -139,24 +141,52 @@ public final class Reads {
         statement.database(),
         /* locks= */ false,
         view.snapshot(),
-        snapshot -> {
-          List<LinkedScan.Source> sources = new ArrayList<>();
-          for (CompiledLink link : plan.links()) {
-            TableId table = link.read().rules().table().id();
-            sources.add(
-                new LinkedScan.Source(
-                    view.database().table(table, snapshot),
-                    transaction == null
-                        ? OwnRows.NONE
-                        : ownRows(
-                            transaction.writes().of(table),
-                            List.of(),
-                            _ -> null,
-                            link.read(),
-                            statement.arguments())));
-          }
-          return new LinkedScan(plan, statement.arguments(), sources);
-        });
+        snapshot -> linkedScan(view, snapshot, statement, plan, transaction));
+  }
+
+  /** Returns all that those reads find, or null if that needs another thread. */
+  Scan.@Nullable Slice linkedAtOnce(
+      Statement statement, Compiler.Linked plan, @Nullable ShardTransaction transaction) {
+    View view = present(statement.database());
+    return briefly(
+        plan.brevity(),
+        view,
+        snapshot ->
+            linkedScan(view, snapshot, statement, plan, transaction).allIfBrief(term::nanos));
+  }
+
+  private LinkedScan linkedScan(
+      View view,
+      StoreReader snapshot,
+      Statement statement,
+      Compiler.Linked plan,
+      @Nullable ShardTransaction transaction) {
+    List<LinkedScan.Source> sources = new ArrayList<>();
+    for (CompiledLink link : plan.links()) {
+      TableId table = link.read().rules().table().id();
+      sources.add(
+          new LinkedScan.Source(
+              view.database().table(table, snapshot),
+              transaction == null
+                  ? OwnRows.NONE
+                  : ownRows(
+                      transaction.writes().of(table),
+                      List.of(),
+                      _ -> null,
+                      link.read(),
+                      statement.arguments())));
+    }
+    return new LinkedScan(plan, statement.arguments(), sources);
+  }
+
+  /** A few dozen rows from memory cost less than the trip to another thread and back. */
+  private Scan.@Nullable Slice briefly(
+      Brevity brevity, View view, Function<StoreReader, Scan.@Nullable Slice> read) {
+    return brevity.attempt(() -> {
+      try (Snapshot snapshot = view.snapshot().get()) {
+        return term.shard().store().reads().briefly(() -> read.apply(snapshot));
+      }
+    });
   }
 
   /** Returns all that a scan of the view's store finds, or null if that needs another thread. */
@@ -167,9 +197,20 @@ public final class Reads {
       Compiler.OnTable compiled,
       @Nullable ShardTransaction transaction) {
     if ((transaction != null && transaction.staging().writes() != null)
-        || !statement.arguments().ranges().isEmpty()
         || statement.arguments().keys().size() > KEYS_READ_ON_LOOP) {
       return null;
+    }
+    if (!statement.arguments().ranges().isEmpty()) {
+      return compiled.plan().operation().locks()
+          ? null
+          : briefly(
+              compiled.plan().brevity(),
+              view,
+              snapshot -> {
+                try (Scan scan = scanOf(view, snapshot, statement, compiled, transaction)) {
+                  return scan.allIfBrief(term::nanos);
+                }
+              });
     }
     try (Scan scan = scanOf(view, store, statement, compiled, transaction)) {
       return term.shard()

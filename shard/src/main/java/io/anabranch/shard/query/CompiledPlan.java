@@ -58,6 +58,7 @@ public final class CompiledPlan {
   private final boolean volatileCondition;
   private final long heapBytes;
   private final MemoryAccount memory = new MemoryAccount();
+  private final Brevity brevity = new Brevity();
   private int scans;
 
   /** The expressions of an operation, by the part that they play. */
@@ -176,6 +177,10 @@ public final class CompiledPlan {
         }
       }
     }
+  }
+
+  public Brevity brevity() {
+    return brevity;
   }
 
   public Operation operation() {

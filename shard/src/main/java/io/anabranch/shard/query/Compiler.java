@@ -44,7 +44,8 @@ public final class Compiler {
   public record OnTable(CompiledPlan plan, TableRules rules) implements Compiled {}
 
   /** Several reads, with the plan of each. */
-  public record Linked(List<Type> parameterTypes, List<Type> resultTypes, List<CompiledLink> links)
+  public record Linked(
+      List<Type> parameterTypes, List<Type> resultTypes, List<CompiledLink> links, Brevity brevity)
       implements Compiled {}
 
   /** A plan that takes advisory locks. */
@@ -120,7 +121,8 @@ public final class Compiler {
           linked.resultTypes(),
           linked.links().stream()
               .map(link -> new CompiledLink(link, (OnTable) compile(database, schema, link.plan())))
-              .toList());
+              .toList(),
+          new Brevity());
     }
     TableRules rules =
         rules(database, schema, Objects.requireNonNull(definition.operation().table()));

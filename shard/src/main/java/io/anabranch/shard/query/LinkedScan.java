@@ -46,6 +46,7 @@ public final class LinkedScan implements Pass {
   private final List<Source> sources;
   private final List<Tuple> results = new ArrayList<>();
   private long left = MOST_BYTES;
+  private long mostNanos = MOST_NANOS;
   private long pageLeft;
   private volatile @Nullable Scan running;
   private volatile boolean cancelled;
@@ -55,6 +56,14 @@ public final class LinkedScan implements Pass {
     this.arguments = arguments;
     this.sources = sources;
     this.pageLeft = Math.min(MOST_BYTES, arguments.pageBytes());
+  }
+
+  /** Returns its results, or null if they take more than a loop can spare, or it declines. */
+  public Scan.@Nullable Slice allIfBrief(LongSupplier nanos) {
+    left = Scan.BRIEF_BYTES;
+    mostNanos = Scan.BRIEF_NANOS;
+    Scan.Slice all = glance(nanos);
+    return all.results().isEmpty() ? null : all;
   }
 
   @Override
@@ -75,7 +84,7 @@ public final class LinkedScan implements Pass {
                 arguments,
                 Steps.boundedForEachRow(LinkedScan::decline, _ -> decline()),
                 bytes -> spend((long) KEY_COST_BYTES + bytes))) {
-          if (nanos.getAsLong() - start > MOST_NANOS) {
+          if (nanos.getAsLong() - start > mostNanos) {
             return DECLINED;
           }
           rows.addAll(run(found.size(), run, nanos));
@@ -115,7 +124,7 @@ public final class LinkedScan implements Pass {
     try (var scan =
         new Scan(plan.links().get(place).read().plan(), run, source.table(), source.own())) {
       running = scan;
-      Scan.Slice slice = scan.allIfQuick(nanos, (int) left, MOST_NANOS);
+      Scan.Slice slice = scan.allIfQuick(nanos, (int) left, mostNanos);
       if (slice == null) {
         throw new TooLarge();
       }

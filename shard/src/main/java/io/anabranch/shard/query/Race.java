@@ -181,7 +181,7 @@ final class Race implements ScannedRows {
     }
 
     void open(OwnRows writes, boolean holds) {
-      rows = new VisibleRows(table, plan.codec(), way, List.of(), writes);
+      rows = new VisibleRows(table, plan.codec(), way, List.of(), writes, arguments.limit());
       if (holds) {
         held = new TreeMap<>(planned.way.reverse() ? Comparator.<Bytes>reverseOrder() : null);
       }

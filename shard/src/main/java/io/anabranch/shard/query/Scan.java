@@ -37,6 +37,8 @@ public final class Scan implements Pass {
   private static final long SLICE_NANOS = Duration.ofMillis(25).toNanos();
   private static final int GLANCE_BYTES = 128 << 10;
   private static final long GLANCE_NANOS = Duration.ofMillis(5).toNanos();
+  static final int BRIEF_BYTES = 32 << 10;
+  static final long BRIEF_NANOS = Duration.ofMillis(1).toNanos();
   private static final int ROWS_PER_CLOCK_READ = 8;
 
   /** The results of one slice. */
@@ -91,7 +93,8 @@ public final class Scan implements Pass {
     Rivals rivals = arguments.rivals();
     this.rows =
         rivals == null
-            ? new VisibleRows(table, plan.codec(), plan.way(arguments), arguments.keys(), own)
+            ? new VisibleRows(
+                table, plan.codec(), plan.way(arguments), arguments.keys(), own, arguments.limit())
             : new Race(plan, arguments, rivals, table, own);
     this.sink = sink(plan, arguments, memory);
     this.ended = arguments.satisfiedBy(0) && plan.operation() instanceof Operation.Select;
@@ -110,6 +113,11 @@ public final class Scan implements Pass {
   /** Returns all its results, or null if they are many or a row is costly. It is then of no use. */
   public @Nullable Slice allIfQuick(LongSupplier nanos) {
     return allIfQuick(nanos, SLICE_BYTES, SLICE_NANOS);
+  }
+
+  /** Does likewise, within the little that a loop can spare. */
+  public @Nullable Slice allIfBrief(LongSupplier nanos) {
+    return allIfQuick(nanos, BRIEF_BYTES, BRIEF_NANOS);
   }
 
   @Nullable Slice allIfQuick(LongSupplier nanos, int mostBytes, long mostNanos) {

@@ -5,6 +5,7 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.IndexId;
+import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Rivals;
 import io.anabranch.shard.role.TableReader;
 import java.util.Collections;
@@ -20,6 +21,7 @@ final class VisibleRows implements ScannedRows {
   private final Rivals.Way way;
   private final RowCodec codec;
   private final OwnRows own;
+  private final long expected;
   private final boolean hasWritten;
   private final Iterator<Bytes> keys;
   private final Iterator<KeyRange> ranges;
@@ -29,11 +31,18 @@ final class VisibleRows implements ScannedRows {
   private Iterator<Map.Entry<Bytes, Bytes>> ownInRange = Collections.emptyIterator();
   private Map.@Nullable Entry<Bytes, Bytes> ownAhead;
 
-  VisibleRows(TableReader table, RowCodec codec, Rivals.Way way, List<Bytes> keys, OwnRows own) {
+  VisibleRows(
+      TableReader table,
+      RowCodec codec,
+      Rivals.Way way,
+      List<Bytes> keys,
+      OwnRows own,
+      long limit) {
     this.table = table;
     this.way = way;
     this.codec = codec;
     this.own = own;
+    this.expected = limit == Arguments.NO_LIMIT ? Long.MAX_VALUE : limit;
     this.hasWritten = !own.written().isEmpty() || !own.rows().isEmpty();
     this.keys = (way.reverse() ? keys.reversed() : keys).iterator();
     this.ranges = (way.reverse() ? way.ranges().reversed() : way.ranges()).iterator();
@@ -78,6 +87,7 @@ final class VisibleRows implements ScannedRows {
         index == null
             ? table.scan(range, way.reverse())
             : table.scanIndex(index, range, way.reverse());
+    cursor.expect(expected);
     committed = cursor;
     mustAdvance = true;
     NavigableMap<Bytes, Bytes> rows = OwnRows.within(own.rows(), range);

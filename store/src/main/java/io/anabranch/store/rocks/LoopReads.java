@@ -1,11 +1,14 @@
 package io.anabranch.store.rocks;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +39,12 @@ public final class LoopReads {
 
   /** A search that needs more reads than this is not worth starting again for each. */
   private static final int MOST_MISSES_OF_A_PIECE = 256;
+
+  /** What {@link #briefly} may read, in steps of a scan. That is about 200 µs of work. */
+  private static final int BRIEF_STEPS = 400;
+
+  static final int STEPS_OF_A_SEEK = 12;
+  private static final int STEPS_OF_A_LOOKUP = 6;
 
   /** The tries of one piece of work after another, such as a statement's rows. For the loop. */
   public final class Tries {
@@ -72,6 +81,11 @@ public final class LoopReads {
 
   /** The thread that is within {@link #fromMemory}. Others may see any value but their own. */
   private @Nullable Thread refusing;
+
+  /** Whether that thread is within {@link #briefly}, and what it may still read there. */
+  private boolean brief;
+
+  private int stepsLeft;
 
   LoopReads(Rocks rocks) {
     this.rocks = rocks;
@@ -123,6 +137,36 @@ public final class LoopReads {
       return work.get();
     } finally {
       refusing = null;
+    }
+  }
+
+  /**
+   * Runs work on the loop that would otherwise go to another thread. It gives that up, and returns
+   * null, at the first read that the block cache cannot serve, and after a few hundred entries,
+   * whether the work is shown them or not.
+   */
+  public <T> @Nullable T briefly(Supplier<@Nullable T> work) {
+    Thread outer = refusing;
+    refusing = Thread.currentThread();
+    brief = true;
+    stepsLeft = BRIEF_STEPS;
+    try {
+      return work.get();
+    } catch (Miss _) {
+      return null;
+    } finally {
+      brief = false;
+      refusing = outer;
+    }
+  }
+
+  boolean isBrief() {
+    return refuses() && brief;
+  }
+
+  void countIfBrief(int steps, Miss.Read read) {
+    if (isBrief() && (stepsLeft -= steps) < 0) {
+      throw new Miss(read);
     }
   }
 
@@ -210,6 +254,7 @@ public final class LoopReads {
     }
     byte[] stored = space.stored(key);
     var read = new Miss.Lookup(space.family(), Bytes.wrap(stored));
+    countIfBrief(STEPS_OF_A_LOOKUP, read);
     if (refuses() && requireMemory(read)) {
       try {
         byte[] value = db.get(family, cached.get(), stored);
@@ -222,6 +267,58 @@ public final class LoopReads {
       }
     }
     return watch(read, () -> Failures.call(() -> Rocks.found(db.get(family, anywhere, stored))));
+  }
+
+  /**
+   * Looks several keys up at once, and gives null for each that is left to {@link #get}. On a cold
+   * store it begins to fetch those, so that their waits overlap.
+   *
+   * @param cached keeps to the block cache, and stops at {@link View#BATCH_BYTES}
+   */
+  List<@Nullable Bytes> peek(RocksDB db, Space space, List<Bytes> keys, ReadOptions cached) {
+    ColumnFamilyHandle family = rocks.families().handle(space.family());
+    List<Miss.Lookup> reads = new ArrayList<>(keys.size());
+    for (Bytes key : keys) {
+      for (RecentKeys recent : noting) {
+        recent.note(space, key);
+      }
+      reads.add(new Miss.Lookup(space.family(), Bytes.wrap(space.stored(key))));
+    }
+    countIfBrief(keys.size() * STEPS_OF_A_LOOKUP / 2, reads.getFirst());
+    List<@Nullable Bytes> values = peek(db, family, reads, cached);
+    int first = values.indexOf(null);
+    if (first != values.lastIndexOf(null) && !refuses() && residence.isCold()) {
+      // Neighbours often share the first one's block.
+      load(db, family, reads.get(first));
+      values = peek(db, family, reads, cached);
+      for (int i = values.indexOf(null) + 1; i > 0 && i < values.size(); i++) {
+        if (values.get(i) == null) {
+          var _ = fetch(new Miss(reads.get(i)));
+        }
+      }
+    }
+    return values;
+  }
+
+  private List<@Nullable Bytes> peek(
+      RocksDB db, ColumnFamilyHandle family, List<Miss.Lookup> reads, ReadOptions cached) {
+    List<byte[]> found =
+        Failures.call(() ->
+            db.multiGetAsList(
+                cached,
+                Collections.nCopies(reads.size(), family),
+                Lists.transform(reads, read -> read.key().array())));
+    List<@Nullable Bytes> values = new ArrayList<>(reads.size());
+    for (int i = 0; i < reads.size(); i++) {
+      byte[] value = found.get(i);
+      boolean usable =
+          value != null
+              && value.length > 0
+              && value.length <= View.BATCH_BYTES
+              && !residence.lacks(reads.get(i));
+      values.add(usable ? Bytes.wrap(value) : null);
+    }
+    return values;
   }
 
   /** Returns what to throw for the failure of a read that kept to the block cache. */

@@ -30,6 +30,9 @@ public final class SpaceScan implements Scan {
   /** A scan that rests between two slices has no turn, so it keeps no longer value on the heap. */
   private static final int MOST_KEPT_BYTES = 1 << 20;
 
+  /** A brief scan gives up where one step would pass more deleted or replaced entries. */
+  private static final int MOST_SKIPPED_BRIEFLY = 64;
+
   private final Miss.Seek seek;
   private final LoopReads reads;
   private final boolean fromMemory;
@@ -61,6 +64,7 @@ public final class SpaceScan implements Scan {
     byte[] from = seek.from().array();
     byte[] to = seek.to().array();
     Order order = seek.order();
+    reads.countIfBrief(LoopReads.STEPS_OF_A_SEEK, seek);
     fromMemory = reads.refuses() && reads.requireMemory(seek);
     reverse = order == Order.REVERSE;
     ended = Arrays.compareUnsigned(from, to) >= 0;
@@ -72,6 +76,9 @@ public final class SpaceScan implements Scan {
     }
     if (fromMemory) {
       options.setReadTier(ReadTier.BLOCK_CACHE_TIER);
+    }
+    if (fromMemory && reads.isBrief()) {
+      options.setMaxSkippableInternalKeys(MOST_SKIPPED_BRIEFLY);
     }
     iterator = open.apply(options);
   }
@@ -109,6 +116,7 @@ public final class SpaceScan implements Scan {
     if (ended) {
       return -1;
     }
+    reads.countIfBrief(1, seek);
     boolean first = !started;
     if (first && !fromMemory) {
       // Timing each step would slow a long scan.

@@ -19,6 +19,7 @@ import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.sst.LongScan;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -144,6 +145,16 @@ public final class Reading implements Snapshot {
     @Override
     public @Nullable Bytes get(Bytes key) {
       return shown(read(space(), key), codec);
+    }
+
+    @Override
+    public List<@Nullable Bytes> peek(List<Bytes> keys) {
+      if (view == null) {
+        return StoredTree.Part.super.peek(keys);
+      }
+      List<@Nullable Bytes> values = view.peek(space(), keys);
+      values.replaceAll(stored -> shown(stored, codec));
+      return values;
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.anabranch.store.TreeReader;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.SpaceScan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,10 @@ record StoredTree(Spaces.Form form, Part entries, Part reasons, Part claims, @Nu
   interface Part {
     @Nullable Bytes get(Bytes key);
 
+    default List<@Nullable Bytes> peek(List<Bytes> keys) {
+      return Collections.nCopies(keys.size(), null);
+    }
+
     RowCursor scan(KeyRange range, SpaceScan.Order order);
 
     Tally tally();
@@ -37,6 +42,11 @@ record StoredTree(Spaces.Form form, Part entries, Part reasons, Part claims, @Nu
   public @Nullable Bytes get(Bytes key) {
     Bytes value = entries.get(key);
     return value != null && form == Spaces.Form.INDEX ? rowKey(key, value) : value;
+  }
+
+  @Override
+  public List<@Nullable Bytes> peek(List<Bytes> keys) {
+    return form == Spaces.Form.INDEX ? Collections.nCopies(keys.size(), null) : entries.peek(keys);
   }
 
   @Override
