@@ -12,8 +12,8 @@ public interface TreeReader {
   @Nullable Bytes get(Bytes key);
 
   /**
-   * Looks several keys up for less than each would cost alone. A null says nothing: that value is
-   * missing, large or on the disk, and is left to {@link #get}.
+   * Has the disk read several keys at once, if reads go there just now. Returns the values that are
+   * at hand. A null says nothing, and that key is left to {@link #get}.
    */
   List<@Nullable Bytes> peek(List<Bytes> keys);
 

@@ -14,9 +14,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Gives an index's entries with their rows, which it looks up a batch at a time. */
+/** Gives an index's entries with their rows, which a disk may read a batch at a time. */
 final class IndexedRows implements RowCursor {
-  /** RocksDB takes no more at once. */
   private static final int MOST_KEYS = 32;
 
   private final Index index;

@@ -91,13 +91,14 @@ public final class Scan implements Pass {
   private void begin() {
     this.frame = plan.frame(arguments, Steps.boundedForEachRow(this::onCostlyRow, memory::add));
     Rivals rivals = arguments.rivals();
-    this.rows =
-        rivals == null
-            ? new VisibleRows(
-                table, plan.codec(), plan.way(arguments), arguments.keys(), own, arguments.limit())
-            : new Race(plan, arguments, rivals, table, own);
+    this.rows = rivals == null ? plannedRows() : new Race(plan, arguments, rivals, table, own);
     this.sink = sink(plan, arguments, memory);
     this.ended = arguments.satisfiedBy(0) && plan.operation() instanceof Operation.Select;
+  }
+
+  private VisibleRows plannedRows() {
+    return new VisibleRows(
+        table, plan.codec(), plan.way(arguments), arguments.keys(), own, arguments.limit());
   }
 
   /** Narrows the scan, before its first slice, to the rows that also pass a test. */
@@ -117,6 +118,8 @@ public final class Scan implements Pass {
 
   /** Does likewise, within the little that a loop can spare. */
   public @Nullable Slice allIfBrief(LongSupplier nanos) {
+    // It ends before any rival would be tried.
+    rows = plannedRows();
     return allIfQuick(nanos, BRIEF_BYTES, BRIEF_NANOS);
   }
 

@@ -1,6 +1,5 @@
 package io.anabranch.store.rocks;
 
-import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
@@ -44,7 +43,10 @@ public final class LoopReads {
   private static final int BRIEF_STEPS = 400;
 
   static final int STEPS_OF_A_SEEK = 12;
-  private static final int STEPS_OF_A_LOOKUP = 6;
+  private static final int STEPS_OF_A_LOOKUP = 5;
+
+  /** A paused scan keeps what it has peeked at, which no account counts. */
+  private static final int MOST_PEEKED_BYTES = 64 << 10;
 
   /** The tries of one piece of work after another, such as a statement's rows. For the loop. */
   public final class Tries {
@@ -249,9 +251,7 @@ public final class LoopReads {
   Optional<Bytes> get(
       RocksDB db, Space space, Bytes key, ReadOptions anywhere, Supplier<ReadOptions> cached) {
     ColumnFamilyHandle family = rocks.families().handle(space.family());
-    for (RecentKeys keys : noting) {
-      keys.note(space, key);
-    }
+    note(space, key);
     byte[] stored = space.stored(key);
     var read = new Miss.Lookup(space.family(), Bytes.wrap(stored));
     countIfBrief(STEPS_OF_A_LOOKUP, read);
@@ -270,55 +270,61 @@ public final class LoopReads {
   }
 
   /**
-   * Looks several keys up at once, and gives null for each that is left to {@link #get}. On a cold
-   * store it begins to fetch those, so that their waits overlap.
-   *
-   * @param cached keeps to the block cache, and stops at {@link View#BATCH_BYTES}
+   * On a cold store, begins to fetch what the cache lacks of several keys, so that their waits
+   * overlap. Returns the values that it came across, and null for each that is left to {@link
+   * #get}. RocksDB's own MultiGet will not do: it reads from the disk even if told to keep to the
+   * cache, and one block after another.
    */
-  List<@Nullable Bytes> peek(RocksDB db, Space space, List<Bytes> keys, ReadOptions cached) {
-    ColumnFamilyHandle family = rocks.families().handle(space.family());
-    List<Miss.Lookup> reads = new ArrayList<>(keys.size());
-    for (Bytes key : keys) {
-      for (RecentKeys recent : noting) {
-        recent.note(space, key);
-      }
-      reads.add(new Miss.Lookup(space.family(), Bytes.wrap(space.stored(key))));
+  List<@Nullable Bytes> peek(
+      RocksDB db,
+      Space space,
+      List<Bytes> keys,
+      ReadOptions anywhere,
+      Supplier<ReadOptions> cached) {
+    List<@Nullable Bytes> values = new ArrayList<>(Collections.nCopies(keys.size(), null));
+    if (refuses() || !residence.isCold()) {
+      return values;
     }
-    countIfBrief(keys.size() * STEPS_OF_A_LOOKUP / 2, reads.getFirst());
-    List<@Nullable Bytes> values = peek(db, family, reads, cached);
-    int first = values.indexOf(null);
-    if (first != values.lastIndexOf(null) && !refuses() && residence.isCold()) {
-      // Neighbours often share the first one's block.
-      load(db, family, reads.get(first));
-      values = peek(db, family, reads, cached);
-      for (int i = values.indexOf(null) + 1; i > 0 && i < values.size(); i++) {
-        if (values.get(i) == null) {
-          var _ = fetch(new Miss(reads.get(i)));
+    ColumnFamilyHandle family = rocks.families().handle(space.family());
+    int misses = 0;
+    long room = MOST_PEEKED_BYTES;
+    for (int i = 0; i < keys.size() && room > 0; i++) {
+      Bytes key = keys.get(i);
+      var read = new Miss.Lookup(space.family(), Bytes.wrap(space.stored(key)));
+      Bytes value;
+      try {
+        value = inMemory(db, family, read, cached.get());
+        note(space, key);
+      } catch (Miss miss) {
+        // Neighbours often share the first one's block. The caller reads the second at once.
+        value = ++misses == 1 ? get(db, space, key, anywhere, cached).orElse(null) : null;
+        if (misses > 2) {
+          var _ = fetch(miss);
         }
       }
+      room -= value == null ? 0 : value.length();
+      values.set(i, room > 0 ? value : null);
     }
     return values;
   }
 
-  private List<@Nullable Bytes> peek(
-      RocksDB db, ColumnFamilyHandle family, List<Miss.Lookup> reads, ReadOptions cached) {
-    List<byte[]> found =
-        Failures.call(() ->
-            db.multiGetAsList(
-                cached,
-                Collections.nCopies(reads.size(), family),
-                Lists.transform(reads, read -> read.key().array())));
-    List<@Nullable Bytes> values = new ArrayList<>(reads.size());
-    for (int i = 0; i < reads.size(); i++) {
-      byte[] value = found.get(i);
-      boolean usable =
-          value != null
-              && value.length > 0
-              && value.length <= View.BATCH_BYTES
-              && !residence.lacks(reads.get(i));
-      values.add(usable ? Bytes.wrap(value) : null);
+  private @Nullable Bytes inMemory(
+      RocksDB db, ColumnFamilyHandle family, Miss.Lookup read, ReadOptions cached) {
+    if (residence.lacks(read)) {
+      throw new Miss(read);
     }
-    return values;
+    try {
+      byte[] value = db.get(family, cached, read.key().array());
+      return value == null || value.length == 0 ? null : Bytes.wrap(value);
+    } catch (RocksDBException e) {
+      throw failure(e, read);
+    }
+  }
+
+  private void note(Space space, Bytes key) {
+    for (RecentKeys keys : noting) {
+      keys.note(space, key);
+    }
   }
 
   /** Returns what to throw for the failure of a read that kept to the block cache. */

@@ -20,9 +20,6 @@ public final class View implements AutoCloseable {
    */
   public record Layers(MemtableScan memory, List<TableFile> files) {}
 
-  /** A paused scan keeps its batch of values, which no account counts. */
-  static final int BATCH_BYTES = 32 << 10;
-
   private final RocksDB db;
   private final Families families;
   private final LoopReads reads;
@@ -47,16 +44,15 @@ public final class View implements AutoCloseable {
     return reads.get(db, space, key, options, this::cached).orElse(null);
   }
 
-  /** Returns those values that are small and in memory, and null for any other key. */
+  /** Does what {@link LoopReads#peek} does. */
   public synchronized List<@Nullable Bytes> peek(Space space, List<Bytes> keys) {
     requireOpen();
-    return reads.peek(db, space, keys, cached());
+    return reads.peek(db, space, keys, options, this::cached);
   }
 
   private ReadOptions cached() {
     if (cached == null) {
       cached = new ReadOptions(options).setReadTier(ReadTier.BLOCK_CACHE_TIER);
-      cached.setValueSizeSoftLimit(BATCH_BYTES);
     }
     return cached;
   }

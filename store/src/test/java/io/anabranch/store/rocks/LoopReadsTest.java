@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -108,6 +109,75 @@ class LoopReadsTest {
     assertThat(reads.fetch(miss)).succeedsWithin(Duration.ofMinutes(1));
     rocks.close();
     assertThat(reads.fetch(miss)).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void briefWorkGivesUpAtAMissAndAfterAFewHundredEntries() {
+    assertThat(reads.briefly(() -> count(0, 40))).isNull();
+    count(0, 2 * ROWS);
+    assertThat(reads.briefly(() -> count(0, 40))).isEqualTo(20);
+    assertThat(reads.briefly(() -> count(0, 2 * ROWS))).isNull();
+    assertThat(count(0, 2 * ROWS)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void briefWorkGivesUpAmongDeletedKeysAndNeverTakesThemForTheEnd() {
+    var writes = new Writes(rocks);
+    LongStream.range(5, 1000).forEach(row -> writes.set(space, Keys.of(2 * row), null));
+    writes.commit();
+    assertThat(count(0, 2010)).isEqualTo(10);
+    assertThat(reads.briefly(() -> count(0, 2010))).isNull();
+    assertThat(reads.briefly(() -> count(20, 2010))).isNull();
+    assertThat(reads.briefly(() -> count(0, 30))).isEqualTo(5);
+  }
+
+  @Test
+  void aPeekGivesTheViewsValuesAndFetchesThoseThatItLacks() {
+    List<Bytes> wanted = LongStream.range(0, 20).mapToObj(i -> Keys.of(200 * i)).toList();
+    List<Bytes> values = LongStream.range(0, 20).mapToObj(i -> valueOf(200 * i)).toList();
+    try (View view = rocks.view()) {
+      assertThat(reads.briefly(() -> view.peek(space, wanted))).containsOnlyNulls();
+      assertThat(view.peek(space, wanted)).contains(values.getFirst()).containsNull();
+      long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+      for (int i = 2; i < wanted.size(); i++) {
+        Bytes key = wanted.get(i);
+        while (reads.briefly(() -> view.get(space, key)) == null) {
+          assertThat(deadline - System.nanoTime()).isPositive();
+        }
+      }
+      var writes = new Writes(rocks);
+      writes.set(space, wanted.get(3), valueOf(1));
+      writes.commit();
+      assertThat(view.peek(space, wanted)).isEqualTo(values);
+    }
+  }
+
+  @Test
+  void aPeekHoldsFewBytes() {
+    List<Bytes> wanted = LongStream.range(0, 32).mapToObj(Keys::of).toList();
+    var writes = new Writes(rocks);
+    wanted.forEach(key -> writes.set(space, key, Bytes.wrap(new byte[20_000])));
+    writes.commit();
+    for (int inFiles = 0; inFiles < 2; inFiles++) {
+      wanted.forEach(key -> rocks.get(space, key));
+      try (View view = rocks.view()) {
+        assertThat(view.peek(space, wanted).stream().filter(Objects::nonNull).count())
+            .isBetween(1L, 3L);
+      }
+      rocks.families().flush();
+    }
+  }
+
+  private int count(long from, long to) {
+    int count = 0;
+    try (View view = rocks.view();
+        Scan scan =
+            view.scan(space, new KeyRange(Keys.of(from), Keys.of(to)), SpaceScan.Order.FORWARD)) {
+      while (scan.next()) {
+        count++;
+      }
+    }
+    return count;
   }
 
   private <T> T fetching(Supplier<T> work) {
