@@ -31,6 +31,7 @@
     <module>catalog</module>
     <module>node</module>
     <module>bench</module>
+    <module>importer</module>
     <module>cli</module>
     <module>testkit</module>
     <module>system-tests</module>

@@ -69,6 +69,14 @@ public final class ApiClient {
     return call(Endpoint.BACKFILL, "", new BackfillPlan.Request(sql, true));
   }
 
+  public ImportStatus importStatus() {
+    return call(Endpoint.IMPORT, "");
+  }
+
+  public void announceImport(ImportStatus.Step step, String source) {
+    call(Endpoint.IMPORT_ANNOUNCE, "", new ImportStatus.Announcement(step, source));
+  }
+
   public Messages.SchemaText schema(String database) {
     return call(Endpoint.SCHEMA, database);
   }

@@ -108,6 +108,10 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
   public static final Endpoint<BackfillPlan.Request, BackfillPlan> BACKFILL =
       new Endpoint<>(Method.POST, "/backfills", BackfillPlan.Request.class, BackfillPlan.class);
 
+  public static final Endpoint<Empty, ImportStatus> IMPORT = get("/import", ImportStatus.class);
+  public static final Endpoint<ImportStatus.Announcement, Empty> IMPORT_ANNOUNCE =
+      new Endpoint<>(Method.POST, "/import", ImportStatus.Announcement.class, Empty.class);
+
   public static final Endpoint<Empty, Users.User> ME = get("/me", Users.User.class);
   public static final Endpoint<Empty, Users> USERS = get("/users", Users.class);
   public static final Endpoint<Roles, Users.Token> USER_ADD =

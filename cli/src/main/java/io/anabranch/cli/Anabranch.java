@@ -254,6 +254,10 @@ final class Anabranch implements CommandContext {
     return url;
   }
 
+  Map<String, String> variables() {
+    return variables;
+  }
+
   private Optional<String> environment(String name) {
     return Optional.ofNullable(variables.get(name)).filter(value -> !value.isBlank());
   }

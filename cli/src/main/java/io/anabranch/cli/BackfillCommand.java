@@ -1,12 +1,12 @@
 package io.anabranch.cli;
 
+import io.anabranch.api.sql.RetryingSession;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
 import io.anabranch.cli.backfill.Backfill;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -34,13 +34,10 @@ final class BackfillCommand extends Subcommand implements Callable<Integer> {
       description = "Run it again, if the same statement has finished before.")
   boolean repeat;
 
-  private volatile String url = "";
-
   @Override
   public Integer call() throws InterruptedException {
     ApiClient client = tool.client();
     BackfillPlan plan = client.planBackfill(sql);
-    url = client.url("production").url();
     Backfill.Result result;
     try (var bar = tool.progress()) {
       result =
@@ -61,27 +58,14 @@ final class BackfillCommand extends Subcommand implements Callable<Integer> {
   private Backfill.Result run(ApiClient client, BackfillPlan first, LongConsumer progress)
       throws SQLException, InterruptedException {
     BackfillPlan plan = first;
+    RetryingSession.Login login = production(client);
     for (boolean restart = repeat; ; restart = false) {
       try {
-        return new Backfill(plan, () -> connect(client)).run(restart, progress);
+        return new Backfill(plan, login).run(restart, progress);
       } catch (Backfill.Outdated _) {
         Thread.sleep(CATALOG_LAG);
         plan = client.planBackfillAgain(sql);
       }
-    }
-  }
-
-  /** After a failure, the next try goes to a gateway that the catalog knows to be up. */
-  private Connection connect(ApiClient client) throws SQLException {
-    try {
-      return connect(url);
-    } catch (SQLException e) {
-      try {
-        url = client.url("production").url();
-      } catch (ApiException unanswered) {
-        e.addSuppressed(unanswered);
-      }
-      throw e;
     }
   }
 

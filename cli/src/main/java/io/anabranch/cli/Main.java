@@ -47,6 +47,7 @@ public final class Main {
           new Entry("merge", () -> new MergeCommand()),
           new Entry("record-migrations", () -> new RecordMigrationsCommand()),
           new Entry("backfill", () -> new BackfillCommand()),
+          new Entry("import", () -> new ImportCommand()),
           new Entry("upgrade", () -> new UpgradeCommand()),
           new Entry("backup", () -> new BackupCommand()),
           new Entry("restore", () -> new RestoreCommand()),

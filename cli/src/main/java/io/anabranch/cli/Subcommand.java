@@ -1,5 +1,9 @@
 package io.anabranch.cli;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Objects;
+import io.anabranch.api.ApiException;
+import io.anabranch.api.sql.RetryingSession;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.Operation;
 import io.anabranch.bench.workload.Database;
@@ -16,6 +20,23 @@ abstract class Subcommand {
 
   Connection connect(String url) throws SQLException {
     return Database.of(Database.trusting(url, tool.authority()), List.of()).connect();
+  }
+
+  /** After a failure, the next try goes to a gateway that the catalog knows to be up. */
+  RetryingSession.Login production(ApiClient client) {
+    var url = new AtomicReference<>(client.url("production").url());
+    return () -> {
+      try {
+        return connect(Objects.requireNonNull(url.get()));
+      } catch (SQLException e) {
+        try {
+          url.set(client.url("production").url());
+        } catch (ApiException unanswered) {
+          e.addSuppressed(unanswered);
+        }
+        throw e;
+      }
+    };
   }
 
   /** Waits for an operation to end, and shows its progress. */

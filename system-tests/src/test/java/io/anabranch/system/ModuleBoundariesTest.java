@@ -40,7 +40,8 @@ class ModuleBoundariesTest {
           Map.entry(
               "node", "base model sql net protocol raft store shard branching gateway api catalog"),
           Map.entry("bench", "base model api"),
-          Map.entry("cli", "base net api node bench"),
+          Map.entry("importer", "base model sql query api"),
+          Map.entry("cli", "base net api node bench importer"),
           Map.entry("testkit", "base api bench cli"));
 
   private static String[] packages(Stream<String> modules) {

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.catalog.state.HistoryScript;
 import com.google.common.math.Quantiles;
 import com.google.common.primitives.Doubles;
 import io.anabranch.api.Diff;
@@ -69,6 +70,7 @@ public final class MergePlanner {
     if (!diff.obstacles().isEmpty()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
+    ImportGuard.requireMergeable(state.production().current(), diff, HistoryScript.NONE);
     CounterRoom.require(leader, diff.forProduction());
     Map<TableId, TableCost> costs = costsOf(Keeping.foreseen(state, branch, diff.forProduction()));
     List<Sizes> sizes = measure(leader, costs);

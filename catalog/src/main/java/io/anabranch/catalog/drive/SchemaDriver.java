@@ -101,6 +101,8 @@ final class SchemaDriver implements SwitchDriver.Owner {
         leader.branchRoom().requireForProduction(term.state(), result.change());
         if (ddl.loads()) {
           MergePlanner.requireDisk(leader, result.change());
+        } else {
+          ImportGuard.requireFree(term.state().production().current(), result.change());
         }
         planOnProduction(result);
       } else {

@@ -93,6 +93,12 @@ public final class ApiService {
           Endpoint.BACKFILL,
           Set.of(Role.APPLICATION),
           (caller, _, request) -> new BackfillPlanner(leader).plan(caller, request));
+      var imports = new ImportCommands(leader);
+      routes.add(Endpoint.IMPORT, ANYONE, (_, _, _) -> imports.status());
+      routes.add(
+          Endpoint.IMPORT_ANNOUNCE,
+          ADMINISTRATORS,
+          (caller, _, request) -> imports.announce(caller, request));
       addAccounts(routes, new Accounts(leader));
       var sessions = new SessionCommands(term, nodes);
       routes.add(Endpoint.SESSIONS, ANYONE, (caller, _, _) -> sessions.list(caller));

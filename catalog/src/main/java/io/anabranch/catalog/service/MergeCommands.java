@@ -1,5 +1,6 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.catalog.drive.ImportGuard;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
@@ -89,6 +90,7 @@ final class MergeCommands {
     }
     try {
       HistoryScript script = reviewer.history(state, branch, historyTables);
+      ImportGuard.requireMergeable(state.production().current(), state.diff(branch), script);
       MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch);
       Review review = reviewer.review(state, branch, plan.diff(), waived, historyTables, script);
       return open(

@@ -1,5 +1,8 @@
 package io.anabranch.cli.backfill;
 
+import java.time.Duration;
+import io.anabranch.api.sql.RetryingSession.Login;
+import io.anabranch.api.sql.RetryingSession;
 import com.google.common.base.Throwables;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
@@ -19,10 +22,14 @@ import java.util.function.LongConsumer;
 
 /** Runs all the parts of a backfill side by side, from wherever an earlier run left each. */
 public final class Backfill {
-  /** Opens a connection to production. */
-  public interface Login {
-    Connection connect() throws SQLException;
-  }
+  private static final Duration SILENCE = Duration.ofMinutes(2);
+
+  /**
+   * The driver would use the zone of whichever machine carries the backfill on. And a client that
+   * hangs must not keep the application's rows locked.
+   */
+  private static final String SETTINGS =
+      "SET TIME ZONE 'UTC'; SET application_name = 'anabranch backfill'; SET idle_in_transaction_session_timeout = '2s'";
 
   /**
    * How a backfill ended.
@@ -43,7 +50,7 @@ public final class Backfill {
 
   public Backfill(BackfillPlan plan, Login login) {
     this.plan = plan;
-    this.login = login;
+    this.login = login.with(SILENCE, SETTINGS);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.anabranch.cli.backfill;
 
+import io.anabranch.api.sql.RetryingSession;
 import com.google.common.base.Stopwatch;
 import io.anabranch.api.BackfillPlan;
 import io.anabranch.cli.backfill.ProgressTable.Position;
@@ -39,7 +40,7 @@ final class PartRunner {
     this.statements = new BatchStatements(plan, part);
   }
 
-  Position run(Backfill.Login login, Consumer<Position> reached)
+  Position run(RetryingSession.Login login, Consumer<Position> reached)
       throws SQLException, InterruptedException {
     try (var session = new RetryingSession(login)) {
       Stopwatch worked = Stopwatch.createUnstarted();

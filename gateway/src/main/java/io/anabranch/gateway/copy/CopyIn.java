@@ -1,5 +1,6 @@
 package io.anabranch.gateway.copy;
 
+import java.util.Set;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Defaults;
@@ -109,6 +110,7 @@ public final class CopyIn {
     }
     this.table = Planner.table(schema, statement.table());
     session.work().requireUnchanged(table.id());
+    session.work().requireNotImported(schema, Set.of(table.id()));
     this.columns = CopyColumns.of(table, statement.columns());
     this.positions = columns.stream().mapToInt(column -> table.position(column.id())).toArray();
     this.target = new RowBatch.Target(table);

@@ -273,6 +273,7 @@ final class PlanRunner {
       return;
     }
     work.requireWritable(plan.verb());
+    work.requireNotImported(session.schema(), plan.tables().written());
     if (plan.verb().equals(Planned.TRUNCATE)) {
       session.isolation().requireNoSnapshot(plan.verb(), alone);
     } else if (!hasSnapshot()) {

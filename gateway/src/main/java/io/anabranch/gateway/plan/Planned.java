@@ -50,6 +50,7 @@ public record Planned(
   /**
    * The stored tables that it reads, and those whose rows it locks.
    *
+   * @param written those that it names to write, without what foreign keys reach from them
    * @param isOneScan whether its rows are those that one request to the shards gives
    * @param skipsChangedRows whether its cursor leaves out the rows that its transaction changes
    * @param paths how it finds all those rows
@@ -57,6 +58,7 @@ public record Planned(
   public record Tables(
       Set<TableId> read,
       Set<TableId> locked,
+      Set<TableId> written,
       boolean isOneScan,
       boolean skipsChangedRows,
       List<AccessPath> paths) {}

@@ -50,6 +50,7 @@ final class ShardWork implements Shards {
   private final List<Access> lockingReads = new ArrayList<>();
 
   private final Set<TableId> locked = new HashSet<>();
+  private final Set<TableId> written = new HashSet<>();
   private final List<Consumer<Execution>> readsAhead = new ArrayList<>();
 
   /** The reads that could be made before they are needed. Most statements never ask for them. */
@@ -179,6 +180,10 @@ final class ShardWork implements Shards {
     return !plainReads.isEmpty() || !lockingReads.isEmpty();
   }
 
+  void noteWrite(TableId table) {
+    written.add(table);
+  }
+
   void noteLocking(Access access) {
     lockingReads.add(access);
     locked.add(access.tableId());
@@ -188,6 +193,7 @@ final class ShardWork implements Shards {
     return new Planned.Tables(
         plainReads.stream().map(Access::tableId).collect(Collectors.toSet()),
         Set.copyOf(locked),
+        Set.copyOf(written),
         isOneScan,
         skipsChangedRows && lockingReads.size() == 1,
         Stream.concat(plainReads.stream(), lockingReads.stream())

@@ -49,6 +49,7 @@ final class WritePlanner {
               update(planning, update, new WriteTarget(planning, update, update.from(), names));
           case Write.Delete delete -> delete(planning, delete, names, null);
         };
+    planning.shards().noteWrite(planning.table(write.table().name()).id());
     planning.noteChildren(write);
     return KeyActions.besideDdl(plan, write, planning.schema());
   }
@@ -154,6 +155,7 @@ final class WritePlanner {
         deletes.add(
             KeyActions.besideDdl(
                 delete(planning, delete, names, children), delete, planning.schema()));
+        planning.shards().noteWrite(table);
         emptied.add(table);
       }
     }

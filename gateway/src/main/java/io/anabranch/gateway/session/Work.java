@@ -1,5 +1,7 @@
 package io.anabranch.gateway.session;
 
+import io.anabranch.model.schema.ImportedTables;
+import io.anabranch.protocol.DatabaseId;
 import com.google.common.collect.Range;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
@@ -282,6 +284,13 @@ public final class Work {
     if (status != Status.IDLE) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot run inside a transaction block");
+    }
+  }
+
+  /** Refuses a write to production's tables that an import holds, unless the session loads. */
+  public void requireNotImported(Schema schema, Set<TableId> written) {
+    if (session.databaseId().equals(DatabaseId.PRODUCTION) && !current.loading()) {
+      ImportedTables.requireFree(schema, written);
     }
   }
 

@@ -1,4 +1,4 @@
-package io.anabranch.cli.backfill;
+package io.anabranch.api.sql;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
@@ -10,9 +10,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that repeats its work through failovers, lost gateways and busy rows. */
-final class RetryingSession implements AutoCloseable {
+public final class RetryingSession implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
-  private static final Duration SILENCE = Duration.ofMinutes(2);
   private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
@@ -21,19 +20,46 @@ final class RetryingSession implements AutoCloseable {
       Pattern.compile("08...|40...|53[03]00|57P0[123]|55P03|25P03|72000");
 
   /** Work that is safe to repeat, even after a commit whose answer was lost. */
-  interface Work<T> {
+  public interface Work<T> {
     T run(Connection connection) throws SQLException;
   }
 
-  private final Backfill.Login login;
+  /** Opens connections. */
+  public interface Login {
+    Connection connect() throws SQLException;
+
+    /** Returns connections that have these settings, leave commits to their user, and time out. */
+    default Login with(Duration silence, String settings) {
+      return () -> {
+        Connection connection = connect();
+        try (Statement statement = connection.createStatement()) {
+          connection.setNetworkTimeout(Runnable::run, (int) silence.toMillis());
+          statement.execute(settings);
+          connection.setAutoCommit(false);
+          return connection;
+        } catch (SQLException e) {
+          connection.close();
+          throw e;
+        }
+      };
+    }
+  }
+
+  private final Login login;
   private @Nullable Connection connection;
 
-  RetryingSession(Backfill.Login login) {
+  /** Takes a login that was made {@linkplain Login#with with} its settings. */
+  public RetryingSession(Login login) {
     this.login = login;
   }
 
+  /** Returns whether the same work may succeed later. */
+  public static boolean isPassing(SQLException error) {
+    return PASSING.matcher(String.valueOf(error.getSQLState())).matches();
+  }
+
   /** Runs the work, and rolls back what it has not committed. */
-  <T> T call(Work<T> work) throws SQLException, InterruptedException {
+  public <T> T call(Work<T> work) throws SQLException, InterruptedException {
     Stopwatch tried = Stopwatch.createStarted();
     for (Duration pause = FIRST_PAUSE;
         ;
@@ -41,8 +67,7 @@ final class RetryingSession implements AutoCloseable {
       try {
         return work.run(connected());
       } catch (SQLException e) {
-        if (!PASSING.matcher(String.valueOf(e.getSQLState())).matches()
-            || tried.elapsed().compareTo(PATIENCE) > 0) {
+        if (!isPassing(e) || tried.elapsed().compareTo(PATIENCE) > 0) {
           throw e;
         }
       } finally {
@@ -55,14 +80,6 @@ final class RetryingSession implements AutoCloseable {
   private Connection connected() throws SQLException {
     if (connection == null) {
       connection = login.connect();
-      connection.setNetworkTimeout(Runnable::run, (int) SILENCE.toMillis());
-      try (Statement statement = connection.createStatement()) {
-        // The driver would use the zone of whichever machine carries the backfill on.
-        statement.execute("SET TIME ZONE 'UTC'; SET application_name = 'anabranch backfill'");
-        // A client that hangs must not keep the application's rows locked.
-        statement.execute("SET idle_in_transaction_session_timeout = '2s'");
-      }
-      connection.setAutoCommit(false);
     }
     return connection;
   }

@@ -1,0 +1,26 @@
+package io.anabranch.importer;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** What a run of changes does to one table in all, so that a few statements can do the same. */
+interface NetChanges {
+  /** Production's rows are not those that the source has changed. */
+  final class Diverged extends RuntimeException {
+    private final transient SourceTable table;
+
+    Diverged(SourceTable table) {
+      this.table = table;
+    }
+
+    SourceTable table() {
+      return table;
+    }
+  }
+
+  /** Adds an insert, an update or a delete. The old row has at least its identifying columns. */
+  void add(@Nullable Row before, @Nullable Row after);
+
+  void apply(Connection production) throws SQLException, InterruptedException;
+}
