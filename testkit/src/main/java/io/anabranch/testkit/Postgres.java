@@ -1,12 +1,12 @@
 package io.anabranch.testkit;
 
+import com.google.common.collect.Lists;
 import io.anabranch.bench.peers.Cores;
 import io.anabranch.bench.peers.PostgresServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 
 /** A real PostgreSQL server to compare answers with. It skips fsync, and sorts text by bytes. */
 public final class Postgres implements AutoCloseable {
@@ -16,9 +16,10 @@ public final class Postgres implements AutoCloseable {
     this.server = server;
   }
 
-  public static Postgres start() {
+  /** Starts one with further settings, such as {@code wal_level=logical}. */
+  public static Postgres start(String... settings) {
     try {
-      return new Postgres(new PostgresServer(Cores.ALL, List.of("fsync=off")));
+      return new Postgres(new PostgresServer(Cores.ALL, Lists.asList("fsync=off", settings)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -36,6 +37,10 @@ public final class Postgres implements AutoCloseable {
   /** Returns a postgresql:// URL with credentials. */
   public String url() {
     return server.url();
+  }
+
+  public void crashAndRecover() {
+    server.crashAndRecover();
   }
 
   @Override

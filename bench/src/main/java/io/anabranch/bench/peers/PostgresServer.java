@@ -92,6 +92,11 @@ public final class PostgresServer implements AutoCloseable {
     return Database.of(url(), List.of());
   }
 
+  /** Ends all of its processes without a checkpoint, and waits until it has recovered. */
+  public void crashAndRecover() {
+    run("pg_ctl", "-D", "data", "-l", "log", "-m", "immediate", "-w", "restart");
+  }
+
   private void stop() {
     run("pg_ctl", "-D", "data", "-m", "immediate", "-w", "stop");
     programs.close();
