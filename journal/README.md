@@ -164,6 +164,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [dumps](dumps.md) | Letting pg_dump read a cluster |
 | [json-time-and-inet](json-time-and-inet.md) | json, time and inet |
 | [loading-a-dump](loading-a-dump.md) | Loading a dump |
+| [importing](importing.md) | Following a running PostgreSQL |
 | [sequences-and-domains](sequences-and-domains.md) | Sequences and domains |
 
 ## Tests and runs
