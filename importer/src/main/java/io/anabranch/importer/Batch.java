@@ -1,5 +1,6 @@
 package io.anabranch.importer;
 
+import java.util.regex.Pattern;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -40,6 +41,9 @@ final class Batch {
       return values == null ? null : new Row(values).pick(places);
     }
   }
+
+  /** It stays in the source's log even if its row is mended, so only a new copy gets past it. */
+  private static final Pattern REFUSED_VALUE = Pattern.compile("2[23]...|0A000|5400[01]");
 
   private record Run(Shape shape, NetChanges changes) {}
 
@@ -85,7 +89,14 @@ final class Batch {
     }
     for (List<Run> own : runs.values()) {
       for (Run run : own) {
-        run.changes().apply(production);
+        try {
+          run.changes().apply(production);
+        } catch (SQLException e) {
+          if (REFUSED_VALUE.matcher(String.valueOf(e.getSQLState())).matches()) {
+            throw new NetChanges.Diverged(run.shape().table(), String.valueOf(e.getMessage()));
+          }
+          throw e;
+        }
       }
     }
   }

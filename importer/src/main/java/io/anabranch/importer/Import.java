@@ -112,7 +112,7 @@ public final class Import implements AutoCloseable {
       return;
     }
     // One that has begun waits for its source, but a wrong address must fail at once.
-    if (head.isEmpty() || !given.equals(Choices.NONE)) {
+    if (head.isEmpty() || recopy || !given.equals(Choices.NONE)) {
       requireNoBlockers(check(source, given));
     }
     Choices choices = head.map(Ledger.Head::choices).orElse(Choices.NONE).then(given);

@@ -27,8 +27,11 @@ final class KeyedChanges implements NetChanges {
   private static final int KEYS_AT_ONCE = Integer.getInteger("keys", 500);
   private static final int SPOOL_MEMORY = 32 << 20;
 
-  /** A unique value that passes between rows, or an identity column that takes no update. */
-  private static final Set<String> NOT_IN_PLACE = Set.of("23505", "428C9");
+  /**
+   * A unique value that passes between rows, an identity column that takes no update, or a new
+   * replica identity whose index is yet to be built.
+   */
+  private static final Set<String> NOT_IN_PLACE = Set.of("23505", "428C9", "42P10");
 
   /**
    * What becomes of one key.

@@ -6,11 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What a run of changes does to one table in all, so that a few statements can do the same. */
 interface NetChanges {
-  /** Production's rows are not those that the source has changed. */
+  /** A change cannot be applied to a table, now or later. */
   final class Diverged extends RuntimeException {
     private final transient SourceTable table;
 
     Diverged(SourceTable table) {
+      this(table, "production's rows or columns are not those that the source has changed");
+    }
+
+    Diverged(SourceTable table, String reason) {
+      super(reason);
       this.table = table;
     }
 

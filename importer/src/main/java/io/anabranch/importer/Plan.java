@@ -36,7 +36,7 @@ final class Plan {
   private final EditContext context;
   private Schema rehearsed = Schema.EMPTY;
 
-  /** Tables that production has from an earlier plan, and keeps, stay where they are. */
+  /** A table that production has already stays where it is, unless the user chooses otherwise. */
   Plan(SourceSchema source, Choices choices, Map<String, Ledger.Entry> present, int shards) {
     context =
         new EditContext(new AtomicLong(1_000)::incrementAndGet, Instant.EPOCH, 0).onShards(shards);
@@ -48,11 +48,11 @@ final class Plan {
         block(table, table.obstacle());
       } else {
         tables.put(table.name(), table);
-        choices.placementOf(table).ifPresent(chosen -> fixed.put(table.name(), chosen));
         Ledger.Entry entry = present.get(table.id());
         if (entry != null && entry.isCurrentFor(table)) {
           fixed.put(table.name(), entry.placement());
         }
+        choices.placementOf(table).ifPresent(chosen -> fixed.put(table.name(), chosen));
       }
     }
     placements = Placer.place(tables(), fixed);
@@ -98,7 +98,7 @@ final class Plan {
     } else {
       String advice =
           error.getMessage().contains("shard")
-              ? "Keep it with --placement single, before its table is copied"
+              ? "Keep it with --placement single"
               : "Production goes without it, unless you change it on the source";
       leftOut.add(new Finding(item.id(), error.getMessage() + ". " + advice));
     }
@@ -133,7 +133,7 @@ final class Plan {
       if (entry != null
           && item.kind() != Kind.FOREIGN_KEY
           && (item.kind() == Kind.TABLE
-              ? entry.isCurrentFor(table(item.name()))
+              ? entry.isCurrentFor(table(item.name())) && entry.placement().equals(placementOf(item.name()))
               : entry.signature().equals(item.signature()))) {
         current.add(item.id());
       }

@@ -81,7 +81,7 @@ final class Round {
         outdated.stream().filter(Ledger.Entry::isCopied).map(Ledger.Entry::table).sorted().toList();
     if (!lost.isEmpty() && !mayRecopy) {
       throw needsRecopy(
-          "the import has stopped, since %s cannot be followed: it was altered, dropped or excluded, or its rows differ. Production has the source as it was before"
+          "the import has stopped, since %s cannot be followed: it was altered, dropped, excluded or placed anew, or its rows differ. Production has the source as it was before"
               .formatted(String.join(", ", lost)),
           "just that");
     }
@@ -183,6 +183,7 @@ final class Round {
       var stream = slot.stream(watch, replication, head.position());
       new Follower(watch, stream, target, ledger, head, pulse, tables).follow(goal, mustRest);
     } catch (NetChanges.Diverged e) {
+      say.accept("A change of " + e.table().name() + " does not apply: " + e.getMessage());
       ledger.spoil(List.of(e.table()));
       throw new Replan();
     }

@@ -1,5 +1,6 @@
 package io.anabranch.system;
 
+import io.anabranch.base.Secrets;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,7 +10,6 @@ import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -115,7 +115,8 @@ class ImportRulesTest {
     importing.untilEqual("SELECT count(*) FROM pg_indexes WHERE indexname = 'by_n'");
 
     String token = cluster.ok("user", "add", "ana", "--role", "developer").get("token").asText();
-    Path file = Files.writeString(cluster.folder().resolve("ana.token"), token);
+    Path file = cluster.folder().resolve("ana.token");
+    Secrets.write(file, token);
     assertThat(cluster.run("import", "status", "--token-file", file.toString()).exitCode()).isZero();
     assertThat(cluster.run("import", "cancel", "--token-file", file.toString()).errors())
         .contains("lacks the role");
@@ -171,7 +172,7 @@ class ImportRulesTest {
 
   @Test
   void aLostSlotOrADifferenceNeedsANewCopy() throws Exception {
-    importing.execute("CREATE TABLE notes (id int PRIMARY KEY, n int); INSERT INTO notes VALUES (1, 1)");
+    importing.execute("CREATE TABLE notes (id int PRIMARY KEY, n numeric); INSERT INTO notes VALUES (1, 1)");
     Process command = importing.run();
     importing.untilEqual("SELECT sum(n) FROM notes");
 
@@ -191,7 +192,14 @@ class ImportRulesTest {
     dropSlot();
     assertThat(importing.exitOf(importing.run())).isEqualTo(3);
     assertThat(importing.status().get("lag_ms").asLong()).isPositive();
-    importing.run("--recopy");
+    command = importing.run("--recopy");
+    importing.untilEqual("SELECT sum(n) FROM notes");
+
+    importing.execute("UPDATE notes SET n = 'NaN'");
+    assertThat(importing.exitOf(command)).isEqualTo(3);
+    assertThat(importing.said()).contains("NaN");
+    importing.execute("UPDATE notes SET n = 5");
+    importing.run("--recopy", "--placement=single");
     importing.untilEqual("SELECT sum(n) FROM notes");
 
     cluster.execute(PRODUCTION, "SET anabranch.loading = on", "UPDATE notes SET n = 3");
