@@ -1,11 +1,11 @@
 package io.anabranch.cli;
 
-import io.anabranch.api.sql.RetryingSession;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
+import io.anabranch.api.sql.RetryingSession;
 import io.anabranch.cli.backfill.Backfill;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -1,15 +1,15 @@
 package io.anabranch.cli;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Objects;
-import io.anabranch.api.ApiException;
-import io.anabranch.api.sql.RetryingSession;
 import io.anabranch.api.ApiClient;
+import io.anabranch.api.ApiException;
 import io.anabranch.api.Operation;
+import io.anabranch.api.sql.RetryingSession;
 import io.anabranch.bench.workload.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.ParentCommand;
 
 /** A command directly under {@code anabranch}. */

@@ -1,12 +1,12 @@
 package io.anabranch.importer;
 
-import java.util.regex.Pattern;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of a stretch of the source's log. With no foreign keys, tables need no order. */

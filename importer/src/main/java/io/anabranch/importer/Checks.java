@@ -56,7 +56,8 @@ final class Checks {
 
   /** Blocks the new tables whose names production has for something else. */
   static void ofNames(Set<String> taken, Plan plan, Map<String, Ledger.Entry> present) {
-    Set<String> own = present.values().stream().map(Ledger.Entry::bareName).collect(Collectors.toSet());
+    Set<String> own =
+        present.values().stream().map(Ledger.Entry::bareName).collect(Collectors.toSet());
     for (SourceTable table : plan.tables()) {
       if (taken.contains(table.bareName()) && !own.contains(table.bareName())) {
         plan.block(table, "production has that name already. Drop or rename it there");

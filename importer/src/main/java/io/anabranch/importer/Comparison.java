@@ -45,23 +45,24 @@ final class Comparison {
     try (var workers = new Workers()) {
       List<Future<Boolean>> running = new ArrayList<>();
       for (int i = Math.min(TABLES_AT_ONCE, tables.size()); i > 0; i--) {
-        running.add(workers.start(() -> {
-          try (Connection theirs = source.connect();
-              Connection ours = production.connect()) {
-            for (SourceTable table = left.poll(); table != null; table = left.poll()) {
-              String query =
-                  "SELECT " + SourceTable.names(table.columns()) + " FROM " + table.name();
-              Future<Digest> reading = workers.start(() -> digest(theirs, query));
-              Digest copy = digest(ours, query);
-              Digest original = Workers.await(reading);
-              if (!copy.matches(original)) {
-                differences.add(new Difference(table, original.rows, copy.rows));
+        running.add(
+            workers.start(() -> {
+              try (Connection theirs = source.connect();
+                  Connection ours = production.connect()) {
+                for (SourceTable table = left.poll(); table != null; table = left.poll()) {
+                  String query =
+                      "SELECT " + SourceTable.names(table.columns()) + " FROM " + table.name();
+                  Future<Digest> reading = workers.start(() -> digest(theirs, query));
+                  Digest copy = digest(ours, query);
+                  Digest original = Workers.await(reading);
+                  if (!copy.matches(original)) {
+                    differences.add(new Difference(table, original.rows, copy.rows));
+                  }
+                  ours.rollback();
+                }
+                return true;
               }
-              ours.rollback();
-            }
-            return true;
-          }
-        }));
+            }));
       }
       for (Future<Boolean> each : running) {
         Workers.await(each);

@@ -7,7 +7,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,8 +28,7 @@ final class Copier {
   /** Each shard's share stays below the size from which a transaction's rows are written twice. */
   private static final int CHUNK_BYTES = Integer.getInteger("chunk", 512) << 10;
 
-  private static final Duration LOOK = Duration.ofMillis(50);
-  private static final int LOOKS_FOR_A_REPORT = 10;
+  private static final Duration REPORTS = Duration.ofMillis(200);
 
   private record Progress(SourceTable table, AtomicInteger partsLeft, AtomicLong rows) {}
 
@@ -72,18 +73,18 @@ final class Copier {
         int number = i;
         running.add(workers.start(() -> work(number, snapshot)));
       }
-      for (int look = 1; !running.isEmpty() || !whole.isEmpty(); look++) {
-        Thread.sleep(LOOK);
-        for (Progress done = whole.poll(); done != null; done = whole.poll()) {
-          ledger.noteCopied(done.table(), snapshot.position(), done.rows().get());
+      while (!running.isEmpty()) {
+        Thread.sleep(REPORTS);
+        List<Future<Boolean>> ended = running.stream().filter(Future::isDone).toList();
+        Map<SourceTable, Long> done = new HashMap<>();
+        for (Progress table = whole.poll(); table != null; table = whole.poll()) {
+          done.put(table.table(), table.rows().get());
         }
-        for (Future<Boolean> ended : running.stream().filter(Future::isDone).toList()) {
-          Workers.await(ended);
-          running.remove(ended);
+        ledger.noteCopied(rows.get(), done, snapshot.position());
+        for (Future<Boolean> worker : ended) {
+          Workers.await(worker);
         }
-        if (running.isEmpty() || look % LOOKS_FOR_A_REPORT == 0) {
-          ledger.noteRowsCopied(rows.get());
-        }
+        running.removeAll(ended);
       }
     }
   }
@@ -208,7 +209,9 @@ final class Copier {
         List<String> last =
             Sql.texts(
                 connection,
-                "UPDATE " + Ledger.COPIERS + " SET step = step + 1 WHERE copier = ? AND round = ? RETURNING step - 1",
+                "UPDATE "
+                    + Ledger.COPIERS
+                    + " SET step = step + 1 WHERE copier = ? AND round = ? RETURNING step - 1",
                 number,
                 round);
         if (last.isEmpty()) {

@@ -106,7 +106,8 @@ public final class Import implements AutoCloseable {
   public void run(Source source, Choices given, boolean recopy)
       throws SQLException, InterruptedException {
     Optional<Ledger.Head> head = ledger.find();
-    head.ifPresent(found -> slotInUse = found.state() == State.FINISHED ? null : new Slot(found.slot()));
+    head.ifPresent(
+        found -> slotInUse = found.state() == State.FINISHED ? null : new Slot(found.slot()));
     if (head.isPresent() && head.get().state() == State.FINISHED) {
       say.accept("The import has finished. To begin another, first run: anabranch import cancel");
       return;

@@ -6,6 +6,7 @@ import io.anabranch.api.ImportStatus.State;
 import io.anabranch.api.Json;
 import io.anabranch.api.Problem;
 import io.anabranch.api.sql.RetryingSession;
+import io.anabranch.base.SqlState;
 import io.anabranch.importer.Item.Kind;
 import io.anabranch.model.schema.ImportedTables;
 import java.sql.Connection;
@@ -148,10 +149,7 @@ final class Ledger {
   }
 
   private static Optional<Head> head(Connection connection, String locking) throws SQLException {
-    if (!exists(connection)) {
-      return Optional.empty();
-    }
-    return Sql.query(
+    return rows(
             connection,
             "SELECT * FROM " + STATE + locking,
             row ->
@@ -167,20 +165,28 @@ final class Ledger {
         .findAny();
   }
 
-  private static boolean exists(Connection connection) throws SQLException {
-    return !Sql.texts(
-            connection, "SELECT relname FROM pg_class WHERE relname = ?", ImportedTables.LEDGER)
-        .isEmpty();
+  /** Before an import begins and after it is cancelled, there is no table to read. */
+  private static <T> List<T> rows(Connection connection, String query, Sql.Reader<T> reader)
+      throws SQLException {
+    try {
+      return Sql.query(connection, query, reader);
+    } catch (SQLException e) {
+      if (!SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
+        throw e;
+      }
+      connection.rollback();
+      return List.of();
+    }
   }
 
   /** Returns the items that production has, by their ids. */
   Map<String, Entry> entries() throws SQLException, InterruptedException {
-    return production.call(connection -> exists(connection) ? entries(connection) : Map.of());
+    return production.call(Ledger::entries);
   }
 
   private static Map<String, Entry> entries(Connection connection) throws SQLException {
     Map<String, Entry> entries = new LinkedHashMap<>();
-    Sql.query(
+    rows(
             connection,
             "SELECT * FROM " + ITEMS + " ORDER BY id",
             row ->
@@ -252,8 +258,13 @@ final class Ledger {
 
   private static void change(Connection connection, List<String> ddl) throws SQLException {
     if (!ddl.isEmpty()) {
-      List<String> held = Sql.texts(connection, "SELECT bare_name FROM " + ITEMS + " WHERE kind = 'TABLE' ORDER BY id");
-      Sql.run(connection, ddl.stream().collect(Collectors.joining(";\n", "", ";\n")) + mark(Sql.literal(ImportedTables.mark(held))));
+      List<String> held =
+          Sql.texts(
+              connection, "SELECT bare_name FROM " + ITEMS + " WHERE kind = 'TABLE' ORDER BY id");
+      Sql.run(
+          connection,
+          ddl.stream().collect(Collectors.joining(";\n", "", ";\n"))
+              + mark(Sql.literal(ImportedTables.mark(held))));
     }
   }
 
@@ -261,16 +272,20 @@ final class Ledger {
     return "COMMENT ON TABLE " + STATE + " IS " + literal;
   }
 
-  void noteCopied(SourceTable table, long position, long rows)
+  /** Notes the rows of all tables so far, and those of the tables that are now whole. */
+  void noteCopied(long rows, Map<SourceTable, Long> whole, long position)
       throws SQLException, InterruptedException {
     commit(connection -> {
-      noteStorage(connection, table);
-      Sql.update(
-          connection,
-          "UPDATE " + ITEMS + " SET copied_at = ?, rows_copied = ? WHERE id = ?",
-          position,
-          rows,
-          table.id());
+      Sql.update(connection, "UPDATE " + STATE + " SET rows_copied = ?", rows);
+      for (Map.Entry<SourceTable, Long> table : whole.entrySet()) {
+        noteStorage(connection, table.getKey());
+        Sql.update(
+            connection,
+            "UPDATE " + ITEMS + " SET copied_at = ?, rows_copied = ? WHERE id = ?",
+            position,
+            table.getValue(),
+            table.getKey().id());
+      }
     });
   }
 
@@ -305,15 +320,13 @@ final class Ledger {
     set("state = ?", state.name());
   }
 
-  void noteRowsCopied(long rows) throws SQLException, InterruptedException {
-    set("rows_copied = ?", rows);
-  }
-
   void startAt(long position, long asOfMillis) throws SQLException, InterruptedException {
     set("position = ?, as_of_ms = ?, lag_ms = 0, updated_ms = " + NOW, position, asOfMillis);
   }
 
-  /** Commits a transaction's rows with the position that they bring, unless another has moved it. */
+  /**
+   * Commits a transaction's rows with the position that they bring, unless another has moved it.
+   */
   void advance(Connection connection, long from, long to, long asOfMillis, long lagMillis)
       throws SQLException {
     if (Sql.update(

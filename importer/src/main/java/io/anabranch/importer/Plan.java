@@ -133,7 +133,8 @@ final class Plan {
       if (entry != null
           && item.kind() != Kind.FOREIGN_KEY
           && (item.kind() == Kind.TABLE
-              ? entry.isCurrentFor(table(item.name())) && entry.placement().equals(placementOf(item.name()))
+              ? entry.isCurrentFor(table(item.name()))
+                  && entry.placement().equals(placementOf(item.name()))
               : entry.signature().equals(item.signature()))) {
         current.add(item.id());
       }
@@ -147,7 +148,8 @@ final class Plan {
             .collect(Collectors.toSet());
     boolean mayBreakViews =
         changed.stream()
-            .anyMatch(entry -> entry.kind() == Kind.VIEW || entry.kind().compareTo(Kind.TABLE) <= 0);
+            .anyMatch(
+                entry -> entry.kind() == Kind.VIEW || entry.kind().compareTo(Kind.TABLE) <= 0);
     return present.values().stream()
         .filter(entry ->
             !current.contains(entry.id())

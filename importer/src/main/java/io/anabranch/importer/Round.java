@@ -193,7 +193,8 @@ final class Round {
   void prepareForWrites() throws SQLException, InterruptedException {
     for (Item item : plan.items()) {
       if (item.kind() == Kind.SEQUENCE || item.kind() == Kind.IDENTITY) {
-        String last = Sql.text(control, "SELECT last_value || ', ' || is_called FROM " + item.name());
+        String last =
+            Sql.text(control, "SELECT last_value || ', ' || is_called FROM " + item.name());
         ledger.commit(connection ->
             Sql.run(connection, "SELECT setval(%s, %s)".formatted(Sql.literal(item.name()), last)));
       }

@@ -70,7 +70,8 @@ record Slot(String name) {
     for (SourceTable table : schema.tables()) {
       if (table.published() != wanted.contains(table)) {
         String verb = table.published() ? "DROP" : "ADD";
-        Sql.run(source, "ALTER PUBLICATION %s %s TABLE ONLY %s".formatted(name, verb, table.name()));
+        Sql.run(
+            source, "ALTER PUBLICATION %s %s TABLE ONLY %s".formatted(name, verb, table.name()));
         changed = true;
       }
     }
@@ -98,8 +99,7 @@ record Slot(String name) {
             .withOutputPlugin("pgoutput")
             .withTemporaryOption()
             .make();
-    return new Snapshot(
-        String.valueOf(slot.getSnapshotName()), slot.getConsistentPoint().asLong());
+    return new Snapshot(String.valueOf(slot.getSnapshotName()), slot.getConsistentPoint().asLong());
   }
 
   PGReplicationStream stream(Connection source, Connection replication, long position)

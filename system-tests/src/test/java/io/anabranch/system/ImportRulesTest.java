@@ -1,11 +1,11 @@
 package io.anabranch.system;
 
-import io.anabranch.base.Secrets;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.anabranch.base.Secrets;
 import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
@@ -62,7 +62,8 @@ class ImportRulesTest {
     assertThat(importing.state()).isEqualTo("none");
 
     assertThat(placements(blocked)).containsExactly("lines cart", "posts ", "users ");
-    assertThat(placements(blocked, "--placement=single")).containsExactly("lines ", "posts ", "users ");
+    assertThat(placements(blocked, "--placement=single"))
+        .containsExactly("lines ", "posts ", "users ");
     assertThat(placements(blocked, "--placement=sharded"))
         .containsExactly("lines cart", "posts id", "users id");
     assertThat(cluster.run("import", "check", url, "--exclude=misspelt").exitCode()).isEqualTo(2);
@@ -80,7 +81,8 @@ class ImportRulesTest {
     return report
         .get("tables")
         .valueStream()
-        .map(table -> table.get("name").asText().substring(7) + " " + table.path("shard_key").asText())
+        .map(table ->
+            table.get("name").asText().substring(7) + " " + table.path("shard_key").asText())
         .toList();
   }
 
@@ -117,7 +119,8 @@ class ImportRulesTest {
     String token = cluster.ok("user", "add", "ana", "--role", "developer").get("token").asText();
     Path file = cluster.folder().resolve("ana.token");
     Secrets.write(file, token);
-    assertThat(cluster.run("import", "status", "--token-file", file.toString()).exitCode()).isZero();
+    assertThat(cluster.run("import", "status", "--token-file", file.toString()).exitCode())
+        .isZero();
     assertThat(cluster.run("import", "cancel", "--token-file", file.toString()).errors())
         .contains("lacks the role");
 
@@ -172,7 +175,8 @@ class ImportRulesTest {
 
   @Test
   void aLostSlotOrADifferenceNeedsANewCopy() throws Exception {
-    importing.execute("CREATE TABLE notes (id int PRIMARY KEY, n numeric); INSERT INTO notes VALUES (1, 1)");
+    importing.execute(
+        "CREATE TABLE notes (id int PRIMARY KEY, n numeric); INSERT INTO notes VALUES (1, 1)");
     Process command = importing.run();
     importing.untilEqual("SELECT sum(n) FROM notes");
 

@@ -161,7 +161,8 @@ class ImportTest {
       case GATEWAY ->
           restart(
               cluster.nodes().stream()
-                  .filter(node -> node.cluster().equals("production") && node.role().equals("gateway"))
+                  .filter(
+                      node -> node.cluster().equals("production") && node.role().equals("gateway"))
                   .findAny()
                   .orElseThrow());
     }
@@ -175,7 +176,8 @@ class ImportTest {
   /** Waits until a look has seen what the source commits from now on. */
   private void awaitNewRows() throws SQLException {
     long now = Long.parseLong(importing.ask("SELECT count(*) FROM pgbench_history").getFirst());
-    importing.until(() -> looks.stream().anyMatch(look -> Long.parseLong(look.split("\\|")[6]) > now));
+    importing.until(
+        () -> looks.stream().anyMatch(look -> Long.parseLong(look.split("\\|")[6]) > now));
   }
 
   private void requireWholeTransactions() {

@@ -38,7 +38,9 @@ final class Importing implements AutoCloseable {
     ProcessBuilder command = CommandLine.prepare(cluster.environment(), arguments);
     command.command().add(1, "-Xmx80m");
     command.environment().put("ANABRANCH_SOURCE", source.url());
-    command.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    command
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     commands.add(command.start());
     return commands.getLast();
   }
@@ -71,8 +73,7 @@ final class Importing implements AutoCloseable {
   }
 
   void untilEqual(String query) {
-    until(() ->
-        state().equals("following") && cluster.query(PRODUCTION, query).equals(ask(query)));
+    until(() -> state().equals("following") && cluster.query(PRODUCTION, query).equals(ask(query)));
   }
 
   void execute(String sql) throws SQLException {

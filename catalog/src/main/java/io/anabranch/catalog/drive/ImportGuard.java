@@ -62,7 +62,8 @@ public final class ImportGuard {
     production
         .findTable(ImportedTables.LEDGER)
         .map(Table::id)
-        .filter(id -> change.comments().stream().anyMatch(comment -> comment.object() == id.value()))
+        .filter(
+            id -> change.comments().stream().anyMatch(comment -> comment.object() == id.value()))
         .ifPresent(tables::add);
     return tables;
   }

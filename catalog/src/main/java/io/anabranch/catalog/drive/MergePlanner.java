@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.catalog.state.HistoryScript;
 import com.google.common.math.Quantiles;
 import com.google.common.primitives.Doubles;
 import io.anabranch.api.Diff;
@@ -10,6 +9,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.HistoryScript;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.RowMapping;

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.catalog.drive.ImportGuard;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
@@ -8,6 +7,7 @@ import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.api.Waiver;
 import io.anabranch.catalog.drive.Approvals;
+import io.anabranch.catalog.drive.ImportGuard;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
 import io.anabranch.catalog.drive.Stopped;

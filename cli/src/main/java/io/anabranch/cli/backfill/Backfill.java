@@ -1,16 +1,16 @@
 package io.anabranch.cli.backfill;
 
-import java.time.Duration;
-import io.anabranch.api.sql.RetryingSession.Login;
-import io.anabranch.api.sql.RetryingSession;
 import com.google.common.base.Throwables;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
 import io.anabranch.api.Problem;
+import io.anabranch.api.sql.RetryingSession;
+import io.anabranch.api.sql.RetryingSession.Login;
 import io.anabranch.cli.backfill.ProgressTable.Position;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,8 +1,8 @@
 package io.anabranch.cli.backfill;
 
-import io.anabranch.api.sql.RetryingSession;
 import com.google.common.base.Stopwatch;
 import io.anabranch.api.BackfillPlan;
+import io.anabranch.api.sql.RetryingSession;
 import io.anabranch.cli.backfill.ProgressTable.Position;
 import java.sql.Connection;
 import java.sql.ResultSet;

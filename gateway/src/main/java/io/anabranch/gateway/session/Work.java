@@ -1,7 +1,5 @@
 package io.anabranch.gateway.session;
 
-import io.anabranch.model.schema.ImportedTables;
-import io.anabranch.protocol.DatabaseId;
 import com.google.common.collect.Range;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
@@ -9,9 +7,11 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Cascades;
+import io.anabranch.model.schema.ImportedTables;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.ShardSession;
