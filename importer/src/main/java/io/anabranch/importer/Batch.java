@@ -45,6 +45,8 @@ final class Batch {
   /** It stays in the source's log even if its row is mended, so only a new copy gets past it. */
   private static final Pattern REFUSED_VALUE = Pattern.compile("2[23]...|0A000|5400[01]");
 
+  private static final int WEIGHT_OF_A_CHANGE = 128;
+
   private record Run(Shape shape, NetChanges changes) {}
 
   /** A table has several runs only if its replica identity has changed. */
@@ -69,7 +71,10 @@ final class Batch {
       after = after.completedFrom(before);
     }
     own.getLast().changes().add(before == null && !change.isInsert() ? after : before, after);
-    weight += (before == null ? 0 : before.weight()) + (after == null ? 0 : after.weight());
+    weight +=
+        WEIGHT_OF_A_CHANGE
+            + (before == null ? 0 : before.weight())
+            + (after == null ? 0 : after.weight());
   }
 
   void truncate(SourceTable table) {

@@ -16,17 +16,20 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /**
  * Copies tables at one snapshot, in ranges of pages side by side. A fault of production costs one
  * small transaction. If the snapshot is lost, the tables that are not whole are copied again.
  */
 final class Copier {
-  static final int THREADS = Integer.getInteger("threads", 12);
+  private static final int THREADS = 12;
   private static final int PAGES_OF_A_PART = 512;
 
   /** Each shard's share stays below the size from which a transaction's rows are written twice. */
-  private static final int CHUNK_BYTES = Integer.getInteger("chunk", 512) << 10;
+  private static final int CHUNK_BYTES = 512 << 10;
+
+  private static final int CHUNK_ROWS = 8_000;
 
   private static final Duration REPORTS = Duration.ofMillis(200);
 
@@ -75,16 +78,17 @@ final class Copier {
       }
       while (!running.isEmpty()) {
         Thread.sleep(REPORTS);
-        List<Future<Boolean>> ended = running.stream().filter(Future::isDone).toList();
+        Map<Boolean, List<Future<Boolean>>> byEnd =
+            running.stream().collect(Collectors.groupingBy(Future::isDone));
         Map<SourceTable, Long> done = new HashMap<>();
         for (Progress table = whole.poll(); table != null; table = whole.poll()) {
           done.put(table.table(), table.rows().get());
         }
         ledger.noteCopied(rows.get(), done, snapshot.position());
-        for (Future<Boolean> worker : ended) {
+        for (Future<Boolean> worker : byEnd.getOrDefault(true, List.of())) {
           Workers.await(worker);
         }
-        running.removeAll(ended);
+        running = byEnd.getOrDefault(false, List.of());
       }
     }
   }
@@ -195,7 +199,7 @@ final class Copier {
     void add(Progress to, byte[] line) throws SQLException, InterruptedException {
       chunk.writeBytes(line);
       lines++;
-      if (chunk.size() >= CHUNK_BYTES) {
+      if (chunk.size() >= CHUNK_BYTES || lines == CHUNK_ROWS) {
         flush(to);
       }
     }

@@ -23,7 +23,7 @@ import org.postgresql.replication.PGReplicationStream;
  * that position; a larger transaction is written in several batches.
  */
 final class Follower {
-  private static final long BATCH_WEIGHT = Integer.getInteger("batch", 2048) << 10;
+  private static final long BATCH_WEIGHT = 3 << 20;
 
   /** Each batch costs the source a look at its catalogs. */
   private static final Duration SHORTEST_GAP = Duration.ofMillis(50);

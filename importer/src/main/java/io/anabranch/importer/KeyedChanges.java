@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps only the last version of each row of a table with a key. */
 final class KeyedChanges implements NetChanges {
   private static final int STATEMENT_CHARACTERS = 400_000;
-  private static final int KEYS_AT_ONCE = Integer.getInteger("keys", 500);
+  private static final int KEYS_AT_ONCE = 500;
   private static final int SPOOL_MEMORY = 32 << 20;
 
   /**

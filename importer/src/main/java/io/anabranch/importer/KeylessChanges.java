@@ -37,11 +37,11 @@ final class KeylessChanges implements NetChanges {
 
   @Override
   public void apply(Connection production) throws SQLException {
-    for (Multiset.Entry<Row> each : lost.entrySet()) {
+    for (Row row : lost.elementSet()) {
       String delete =
           "DELETE FROM %1$s WHERE %2$s AND anabranch_row_id IN (SELECT anabranch_row_id FROM %1$s WHERE %2$s LIMIT %3$d)"
-              .formatted(table.name(), equalTo(each.getElement()), each.getCount());
-      if (Sql.run(production, delete) != each.getCount()) {
+              .formatted(table.name(), equalTo(row), lost.count(row));
+      if (Sql.run(production, delete) != lost.count(row)) {
         throw new Diverged(table);
       }
     }

@@ -1,0 +1,57 @@
+# Importing a running PostgreSQL
+
+## The problem
+
+Nobody could try Anabranch on their own data without stopping their writes for a dump. The import had to be an ordinary client, survive the death of any party, and never show a wrong row.
+Options without figures below were compared by reading, not built.
+
+## One path for recovery
+
+Every start, fault and piece of DDL begins a *round*: read the source's catalogs, drop what is outdated, create and copy what is missing, catch up, add the constraints, follow.
+Each table has its own position, that of the snapshot at which it was copied, and the stream skips what the copy has. So a crash during the copy, a new table and `--recopy` are the same case.
+
+| option for a table that was cut off | verdict |
+| --- | --- |
+| Go on at a new snapshot, by ranges of pages | Rows move between ranges. Replaying changes mends that, except for an unchanged large value of a row that was missed. |
+| Go on by ranges of keys | The client would have to order every type as PostgreSQL does. |
+| **Empty it and copy again** | Chosen. Only the death of the command or the source costs that; a fault of production costs one chunk, whose number commits with it. |
+
+## Holding the tables
+
+| option | verdict |
+| --- | --- |
+| A flag in `Table` | A new stored field, and a change of every table at the end, which each branch would have to take in. |
+| State in the catalog | Gateways must not need the catalog to write, and a restore must bring back the state that fits its rows. |
+| **A comment on the import's own table, and `anabranch.loading` as the right to write** | Chosen. No format changes. It commits with the tables' creation, so no gateway knows one without the other. |
+
+The catalog answers `import status` by reading the import's row, with the request that reads a migration tool's history.
+
+## The schema
+
+`pg_dump` would need a program of the source's version, and gives a script where the import needs separate items that it can drop and add. So one query over the catalogs gives the items,
+and production's own editor tries each in memory. The check therefore cannot disagree with production about what is supported.
+
+## DDL
+
+The stream's `Relation` message is not enough. `ALTER n TYPE int USING n * 100` changes every row and no message, and so does renaming an enum's value. An event trigger needs a superuser, and code on the source.
+So each batch is preceded by a fingerprint of the catalogs, which are at least as new as the batch. A rewrite is told from `TRUNCATE` and `VACUUM FULL` by a new file *and* a new `xmin` of a column.
+A truncation and a later change of a default look the same, and cost a needless copy.
+
+A constraint that the source has dropped goes at once, and a new one comes only after catching up, since older rows need not fit it.
+
+## Applying changes
+
+Changes are netted by key, and each table then takes a delete, an upsert and a `COPY`. The first plan was to delete and copy every changed row, which can never meet a unique value twice. On three shards of three replicas, from psql:
+
+| 4,000 random rows of 200,000 | ms |
+| --- | --- |
+| `DELETE ... IN`, and `COPY` | 321 to 338, and 15 to 20 |
+| `INSERT ... ON CONFLICT DO UPDATE` | 62 to 66 |
+
+So updates are upserts under a savepoint, and fall back to the first plan when a unique value passes between rows. Unchanged large values are read back from production, since an upsert cannot leave out a `NOT NULL` column.
+
+## Other traps
+
+- `TRUNCATE` hides rows from older snapshots. Each part of a copy checks the table's file afterwards, and the table waits for the next round if it has changed.
+- The driver by itself confirms positions of keep-alives. Production, after a restart, would then be behind its slot, which is also how a restore is told. So only committed positions are confirmed, and an idle import commits one a second.
+- PostgreSQL 18 refuses updates of a table with a generated column and a full replica identity, unless the publication includes such columns.
