@@ -97,6 +97,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [first-branch](first-branch.md) | Where the first branch's seconds went |
 | [bounded-lag](bounded-lag.md) | A follower whose builds queue up hurries, or takes a snapshot |
 | [first-copy](first-copy.md) | A seed stays in the node, on BoringSSL, and awaited work has a branch machine first |
+| [the-join-and-the-flush](the-join-and-the-flush.md) | What a first copy waited for on real machines: a join below lesser work, a flush that was priced too high, and a lead that went back and forth |
 | [two-lenders](two-lenders.md) | Two replicas' files are stacked into one table, so a slow lender only sends less |
 | [one-copy](one-copy.md) | A first branch answers from one replica's copy |
 | [each-branch-pays](each-branch-pays.md) | Changes are priced before they are logged, and a branch that cannot pay is held |
@@ -199,6 +200,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [twelve-shards-with-a-brake](twelve-shards-with-a-brake.md) | Twelve shards, with a brake |
 | [full-size-with-workers](full-size-with-workers.md) | Release 0.4.0 on 48 shards: 145 s, the peak carried, and why some writes are still slow. On twelve: 25 branches, and a backup beside faults |
 | [where-the-time-goes-in-0.5.0](where-the-time-goes-in-0.5.0.md) | Release 0.5.0 on 48 shards, measured independently: 202 s where the machines allow 30, and why the peak fails |
+| [full-size-after-the-first-changes](full-size-after-the-first-changes.md) | Where the time goes halfway to 0.6.0, on 48 shards |
 | [cost-of-the-fixes-in-0.5.0](cost-of-the-fixes-in-0.5.0.md) | The fixes of 0.5.0, timed against 0.4.0 |
 | [waits-on-one-machine](waits-on-one-machine.md) | Restarts, failovers and swaps against their promised times |
 | [leads-of-queries](leads-of-queries.md) | What came of the suspicions about queries |

@@ -255,7 +255,7 @@ final class PlacementPolicy {
     Condition own = leader.condition();
     Condition other = peer.condition();
     return switch (reason) {
-      case CANNOT_WORK -> troubled() && doesBetter(leader, peer);
+      case CANNOT_WORK -> troubledTicks >= patience(own, other) && doesBetter(leader, peer);
       case BAD_DISK ->
           own.fitness() != Fitness.READY && applies(own.fitness()) && isSound(leader, peer);
       case SLOWNESS ->
@@ -276,6 +276,17 @@ final class PlacementPolicy {
           mayReturnTo(leader, peer) && own.unfinishedWork() == 0 && other.unfinishedWork() == 0;
       case REQUEST -> true;
     };
+  }
+
+  /**
+   * Work that is needed to serve fills its machine, so a leader at it is often late with one task,
+   * or with its first commit. A peer that would have to do that work anew is no quick cure.
+   */
+  private int patience(Condition own, Condition other) {
+    boolean onlyLate = own.fitness() == Fitness.READY || own.fitness() == Fitness.BLOCKED;
+    boolean wastesWork =
+        needsWorkToServe && other.unfinishedWork() >= Math.max(1, own.unfinishedWork());
+    return onlyLate && wastesWork ? Ticks.STALL_AT_WORK : Ticks.STALL;
   }
 
   private boolean mayReturnTo(Leader leader, Follower peer) {

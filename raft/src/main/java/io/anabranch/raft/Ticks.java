@@ -56,6 +56,9 @@ final class Ticks {
   /** How long a leader may be unable to apply before it hands over. */
   static final int STALL = 2;
 
+  /** The same, where a successor would have to repeat the leader's work before it could serve. */
+  static final int STALL_AT_WORK = 3 * SECOND;
+
   /** With a first look and {@link #STALL}, a blocked loop gets as long as a silent process. */
   static final int BLOCKED = 6;
 

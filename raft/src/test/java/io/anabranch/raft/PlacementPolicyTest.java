@@ -132,6 +132,19 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void aLateLeaderKeepsWorkThatIsNeededToServeUnlessItStaysLateOrAPeerHasLess() {
+    leader.fitness = Fitness.BLOCKED;
+    leader.work = 1;
+    preferred.work = 4;
+    other.work = 4;
+    policy = new PlacementPolicy(PREFERRED, true, 0);
+    assertThat(nextMove()).hasValue(new Move(Reason.CANNOT_WORK, PREFERRED, Ticks.STALL_AT_WORK));
+    other.work = 0;
+    policy = new PlacementPolicy(PREFERRED, true, 0);
+    assertThat(nextMove()).hasValue(new Move(Reason.CANNOT_WORK, OTHER, Ticks.STALL));
+  }
+
+  @Test
   void aFailedHandoverDelaysOnlyTheMovesThatCanWait() {
     leader.work = 1;
     policy.failed();

@@ -1,5 +1,6 @@
 package io.anabranch.store;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
@@ -8,6 +9,7 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.Slots;
 import io.anabranch.store.build.Workers;
 import io.anabranch.store.rocks.Keys;
+import io.anabranch.store.rocks.Miss;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * recorded, so a crash leaves the trees absent, and a family for the sweeper.
  */
 final class Arrivals {
-  private static final int MOST_KEYS_IN_A_RUN = 1_000;
+  private static final int MOST_KEYS_IN_A_RUN = 256;
   private static final long SLICE_NANOS = 2_000_000;
 
   /** A tree's entries as of some moment, in a family that is not settled. */
@@ -43,6 +46,9 @@ final class Arrivals {
   }
 
   private record Begun(List<Fill> fills, View before) {}
+
+  /** Some changed keys, and the fetch of their blocks from the files that have come. */
+  private record Run(List<Bytes> keys, CompletableFuture<Void> fetched) {}
 
   private final Rocks rocks;
   private final Ledger ledger;
@@ -105,31 +111,37 @@ final class Arrivals {
     return arrived;
   }
 
+  /** The disk reads one run's blocks, many at once, while the loop takes the run before. */
   private void carry(Fill fill, View before) {
     Scheduler clock = workers.scheduler();
-    for (Bytes from = Bytes.EMPTY; ledger.shape().absent().contains(fill.tree()); ) {
-      KeyRange rest = new KeyRange(from, null);
-      List<Bytes> run = workers.rowChore(() -> firstKeys(before, fill, rest));
-      for (Iterator<Bytes> keys = run.iterator(); keys.hasNext(); ) {
+    Run next = fetchRun(before, fill, Bytes.EMPTY);
+    while (next != null && ledger.shape().absent().contains(fill.tree())) {
+      Run run = next;
+      clock.await(run.fetched());
+      next =
+          run.keys().size() < MOST_KEYS_IN_A_RUN
+              ? null
+              : fetchRun(before, fill, Keys.after(run.keys().getLast()));
+      for (Iterator<Bytes> keys = run.keys().iterator(); keys.hasNext(); ) {
         steps.run(() -> {
           long start = clock.nanos();
           ledger.fill(fill, keys, () -> clock.nanos() - start < SLICE_NANOS);
         });
       }
-      if (run.size() < MOST_KEYS_IN_A_RUN) {
-        return;
-      }
-      from = Keys.after(run.getLast());
     }
   }
 
-  /** This also brings their blocks into the cache, so that the loop does not wait for the disk. */
+  private Run fetchRun(View view, Fill fill, Bytes from) {
+    List<Bytes> keys = workers.rowChore(() -> firstKeys(view, fill, new KeyRange(from, null)));
+    return new Run(
+        keys, rocks.reads().fetch(Lists.transform(keys, key -> Miss.of(fill.to(), key))));
+  }
+
   private static List<Bytes> firstKeys(View view, Fill fill, KeyRange range) {
     List<Bytes> keys = new ArrayList<>();
     try (Scan scan = view.scan(fill.changed(), range, SpaceScan.Order.FORWARD)) {
       while (keys.size() < MOST_KEYS_IN_A_RUN && scan.next()) {
         keys.add(scan.key().copy());
-        view.get(fill.to(), keys.getLast());
       }
     }
     return keys;

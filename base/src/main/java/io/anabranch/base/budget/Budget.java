@@ -71,6 +71,7 @@ public final class Budget {
   private volatile long askedToGiveWayAt;
   private volatile long workerRanAt;
   private volatile long workerAwaitedAt;
+  private volatile long awaitedAt;
 
   // The rest belongs to the chain of timers.
   private long steppedAt;
@@ -93,6 +94,7 @@ public final class Budget {
     askedToGiveWayAt = steppedAt - NOTICE_NANOS;
     workerRanAt = askedToGiveWayAt;
     workerAwaitedAt = askedToGiveWayAt;
+    awaitedAt = askedToGiveWayAt;
     shares = new Shares(processors, steppedAt);
     ceiling = new Ceiling(processors);
     room = new Room(processors);
@@ -173,6 +175,11 @@ public final class Budget {
     if (priority == Priority.AWAITED) {
       workerAwaitedAt = workerRanAt;
     }
+  }
+
+  /** Hears of awaited work that is not paid for as it goes, to which lesser work gives way. */
+  public void awaitedWorkRuns() {
+    awaitedAt = scheduler.nanos();
   }
 
   /** Returns whether the worker may start on a task that nobody waits for. */
@@ -277,7 +284,7 @@ public final class Budget {
     if (seen.count() > 0) {
       listener.accept(seen);
     }
-    if (givesWay() || isRecent(workerAwaitedAt)) {
+    if (givesWay() || isRecent(workerAwaitedAt) || isRecent(awaitedAt)) {
       shares.reserveForAwaited();
     }
     granted = givesWay() ? 0 : guarding ? grantBesideWrites(seen, workerRuns) : processors;

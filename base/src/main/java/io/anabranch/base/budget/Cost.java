@@ -18,8 +18,8 @@ public enum Cost {
   /** Reading stored bytes to check them. */
   CHECK(512 << 20),
 
-  /** A flush that somebody waits for, by the bytes that it writes. It reads many more. */
-  FLUSH(16 << 20),
+  /** A flush that somebody waits for, by the bytes that it writes. */
+  FLUSH(64 << 20),
 
   /** Other flushes, and compactions, by the bytes that they read from files and write. */
   REWRITE(32 << 20),

@@ -116,6 +116,11 @@ final class LaterTables {
     return landings.stream().anyMatch(landing -> landing.loan().equals(loan));
   }
 
+  /** Returns whether files that have come are being joined with the feed's changes. */
+  boolean isJoining() {
+    return !landings.isEmpty() && hasReached(landings.getFirst().loan());
+  }
+
   boolean haveCome() {
     return lacking().isEmpty() && landings.isEmpty();
   }

@@ -266,6 +266,9 @@ final class SeedCopy {
     wanted = later.isInDemand();
     step = new SeedSources.Copy(borrowing.lender());
     timeLeft.look();
+    if (later.isJoining() && priority() == Priority.AWAITED) {
+      scheduler.budget().awaitedWorkRuns();
+    }
     if (!borrowing.step()) {
       giveUp("lost");
     }

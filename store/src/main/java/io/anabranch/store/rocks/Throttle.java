@@ -51,7 +51,7 @@ public final class Throttle {
   private double writeRate;
   private long bytesThrough;
   private long nanosThrough;
-  private double recentPrice;
+  private double recentBytes;
   private double recentNanos;
   private long gentlePerSecond = MOST_BYTES_PER_SECOND;
   private long hurriedPerSecond = MOST_BYTES_PER_SECOND;
@@ -92,26 +92,30 @@ public final class Throttle {
     long least = (long) (writeRate * TIMES_WRITE_RATE) + backlogBytes / SECONDS_TO_CATCH_UP;
     long hurried = hurriedInStep ? bytes : 0;
     hurriedInStep = awaitedFlushes > 0;
-    hurriedPerSecond = Math.max(least, budget.meter(Priority.AWAITED, Cost.FLUSH, hurried));
-    double times = timesPrice(bytes);
-    long granted =
-        budget.meter(Priority.HOUSEKEEPING, Cost.REWRITE, (long) ((bytes - hurried) * times));
-    gentlePerSecond = Math.max(least, (long) (granted / times));
+    weigh(bytes);
+    hurriedPerSecond = Math.max(least, meter(budget, Priority.AWAITED, Cost.FLUSH, hurried));
+    gentlePerSecond =
+        Math.max(least, meter(budget, Priority.HOUSEKEEPING, Cost.REWRITE, bytes - hurried));
     setRate();
   }
 
-  /**
-   * Returns how much more than their price the latest bytes took. The processor works by the entry,
-   * and a file of an index has many more of those than a file of rows.
-   */
-  private double timesPrice(long bytes) {
+  private void weigh(long bytes) {
     if (bytes > 0) {
       long nanos = processorNanos.getAsLong() - nanosThrough;
       nanosThrough += nanos;
       recentNanos += WEIGHT_OF_A_STEP * (nanos - recentNanos);
-      recentPrice += WEIGHT_OF_A_STEP * (Cost.REWRITE.nanos(bytes) - recentPrice);
+      recentBytes += WEIGHT_OF_A_STEP * (bytes - recentBytes);
     }
-    return Math.clamp(recentNanos / Math.max(1, recentPrice), 1, MOST_TIMES_PRICE);
+  }
+
+  /**
+   * Pays what the latest bytes took, if that is more than their price. The processor works by the
+   * entry: a file of an index has many more than one of rows, and a flush drops overwritten ones.
+   */
+  private long meter(Budget budget, Priority priority, Cost cost, long bytes) {
+    double price = Math.max(1, cost.nanos((long) recentBytes));
+    double times = Math.clamp(recentNanos / price, 1, MOST_TIMES_PRICE);
+    return (long) (budget.meter(priority, cost, (long) (bytes * times)) / times);
   }
 
   private static void stepDeletions(Budget budget, Collection<Rocks> databases) {
