@@ -1,5 +1,8 @@
 package io.anabranch.model.row;
 
+import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -38,8 +41,7 @@ public final class EntryEncoder {
   private final @Nullable Evaluator predicate;
   private final Evaluator[] values;
 
-  /** For each part, the field that holds it as it is, or -1 if it must be computed. */
-  private final int[] fields;
+  private final RowStep steps;
 
   /** How many of a row's first fields hold all that the index reads. */
   private final int fieldsRead;
@@ -48,10 +50,13 @@ public final class EntryEncoder {
   private final boolean nullsDistinct;
 
   private final Buffer scratch = new Buffer();
-  private int prefixLength;
-  private boolean hasNull;
 
   public EntryEncoder(Layout layout, List<Index.Part> parts, @Nullable Expr predicate) {
+    this(layout, parts, predicate, RowStep.Joining.LOOPED);
+  }
+
+  public EntryEncoder(
+      Layout layout, List<Index.Part> parts, @Nullable Expr predicate, RowStep.Joining joining) {
     codec = KeyCodec.forIndex(parts);
     nullsDistinct = parts.stream().allMatch(part -> part.nullsEqual() == null);
     mostBytes =
@@ -69,13 +74,51 @@ public final class EntryEncoder {
         parts.stream()
             .map(part -> Evaluator.ofIndex(part.value(), layout))
             .toArray(Evaluator[]::new);
-    fields = parts.stream().mapToInt(part -> RowCodec.storedField(layout, part.value())).toArray();
+    steps =
+        joining.join(
+            List.of(layout, parts),
+            IntStream.range(0, parts.size())
+                .mapToObj(i -> step(i, RowCodec.storedField(layout, parts.get(i).value())))
+                .toList());
     fieldsRead =
         Stream.concat(parts.stream().map(Index.Part::value), Stream.ofNullable(predicate))
             .flatMap(expr -> Exprs.columns(expr).stream())
             .mapToInt(column -> RowCodec.fieldOf(layout, column) + 1)
             .max()
             .orElse(0);
+  }
+
+  /** Returns the step for a part, which is a field as it is, or must be computed for -1. */
+  private RowStep step(int index, int field) {
+    KeyPart part = codec.part(index);
+    int most = mostBytes;
+    if (field >= 0) {
+      return (row, out, start) -> {
+        part.putField(row.view(), field, out);
+        requireRoom(out.length() - start, most);
+      };
+    }
+    RowStep computed = computed(part, values[index]);
+    return (row, out, start) -> {
+      computed.append(row, out, start);
+      requireRoom(out.length() - start, most);
+    };
+  }
+
+  private static RowStep computed(KeyPart part, Evaluator value) {
+    if (!part.isLong()) {
+      Function<Frame, @Nullable Object> boxed = value.asFunction();
+      return (row, out, _) -> part.put(boxed.apply(row), out);
+    }
+    ToLongFunction<Frame> unboxed = value.asLongFunction();
+    return (row, out, _) -> {
+      long number = unboxed.applyAsLong(row);
+      if (row.wasNull()) {
+        part.put(null, out);
+      } else {
+        part.putLong(number, out);
+      }
+    };
   }
 
   /** Counts the work of its expressions. */
@@ -96,8 +139,8 @@ public final class EntryEncoder {
    */
   public @Nullable Entry encode(Bytes key, Bytes row) {
     try {
-      return encode(key.array(), 0, key.length(), row.array(), 0, row.length(), scratch)
-          ? new Entry(scratch.toBytes(), prefixLength, hasNull)
+      return append(key.array(), 0, key.length(), row.array(), 0, row.length(), scratch.clear())
+          ? new Entry(scratch.toBytes(), scratch.length() - key.length(), hasNull(scratch.array(), 0))
           : null;
     } finally {
       scratch.release();
@@ -105,32 +148,20 @@ public final class EntryEncoder {
     }
   }
 
-  /** Replaces the buffer's content with a row's entry, or returns false if the row has none. */
-  public boolean encode(
+  /**
+   * Appends a row's entry, or returns false if the row has none. A failure leaves part of an entry
+   * in the buffer.
+   */
+  public boolean append(
       byte[] key, int keyFrom, int keyLength, byte[] row, int from, int length, Buffer out) {
-    out.clear();
-    RowView view = frame.view();
-    view.wrapFirst(fieldsRead, row, from, length);
+    frame.view().wrapFirst(fieldsRead, row, from, length);
     frame.beginRow();
     if (predicate != null && !predicate.test(frame)) {
       return false;
     }
-    hasNull = false;
-    for (int i = 0; i < fields.length; i++) {
-      int field = fields[i];
-      if (field >= 0) {
-        hasNull |= view.isNull(field);
-        codec.part(i).putField(view, field, out);
-      } else {
-        int start = out.length();
-        putComputed(i, out);
-        hasNull |= KeyPart.isNull(out.array(), start);
-      }
-      requireRoom(out.length());
-    }
-    hasNull &= nullsDistinct;
-    prefixLength = out.length();
-    requireRoom(prefixLength + keyLength);
+    int start = out.length();
+    steps.append(frame, out, start);
+    requireRoom(out.length() - start + keyLength, mostBytes);
     out.put(key, keyFrom, keyLength);
     return true;
   }
@@ -146,7 +177,7 @@ public final class EntryEncoder {
     try {
       if (predicate == null || predicate.test(frame)) {
         for (; known < values.length; known++) {
-          putComputed(known, out);
+          computed(codec.part(known), values[known]).append(frame, out, 0);
         }
       }
     } catch (SqlException _) {
@@ -160,7 +191,7 @@ public final class EntryEncoder {
     return known == 0 ? null : out.toBytes();
   }
 
-  private void requireRoom(int bytes) {
+  private static void requireRoom(int bytes, int mostBytes) {
     if (bytes > mostBytes) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -170,35 +201,12 @@ public final class EntryEncoder {
     }
   }
 
-  private void putComputed(int index, Buffer out) {
-    KeyPart part = codec.part(index);
-    if (part.isLong()) {
-      long value = values[index].evaluateLong(frame);
-      if (frame.wasNull()) {
-        part.put(null, out);
-      } else {
-        part.putLong(value, out);
-      }
-    } else {
-      part.put(values[index].evaluate(frame), out);
-    }
-  }
-
-  /** Returns the length of the parts of the entry that was encoded last. */
-  public int prefixLength() {
-    return prefixLength;
-  }
-
   /** Returns the length of the parts of the entry at an offset. */
   public int prefixLength(byte[] entry, int from) {
     return codec.length(entry, from);
   }
 
-  /** Returns whether a NULL exempts the entry that was encoded last from uniqueness. */
-  public boolean hasNull() {
-    return hasNull;
-  }
-
+  /** Returns whether a NULL exempts the entry at an offset from uniqueness. */
   public boolean hasNull(byte[] entry, int from) {
     return nullsDistinct && codec.hasNull(entry, from);
   }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * sign and width, then that many bytes. Any other value is a marker, then bytes that sort rightly,
  * ended by 0x00, with 0x00 and 0x01 inside them escaped. A descending part has every bit flipped.
  */
-final class KeyPart {
+record KeyPart(Type type, boolean descending, boolean nullsFirst, boolean isLong, boolean isPadded, boolean storedFormSorts) {
   private static final byte LOW_NULL = 0x00;
   private static final byte HIGH_NULL = (byte) 0xFF;
   private static final int ZERO_TAG = 0x80;
@@ -41,28 +41,8 @@ final class KeyPart {
 
   static final byte ABOVE_VALUES = HIGH_NULL;
 
-  private final Type type;
-  private final boolean descending;
-  private final boolean nullsFirst;
-  private final boolean isLong;
-  private final boolean isPadded;
-  private final boolean storedFormSorts;
-
   KeyPart(Type type, boolean descending, boolean nullsFirst) {
-    this.type = type;
-    this.descending = descending;
-    this.nullsFirst = nullsFirst;
-    isLong = type.isLong();
-    isPadded = type.kind() == Kind.CHAR;
-    storedFormSorts = storedFormSorts(type);
-  }
-
-  boolean descending() {
-    return descending;
-  }
-
-  boolean isLong() {
-    return isLong;
+    this(type, descending, nullsFirst, type.isLong(), type.kind() == Kind.CHAR, storedFormSorts(type));
   }
 
   static KeyPart ascending(Type type) {
@@ -95,7 +75,7 @@ final class KeyPart {
 
   void putLong(long value, Buffer out) {
     int start = out.length();
-    int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(value < 0 ? ~value : value)) / Byte.SIZE;
+    int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(value ^ value >> 63)) >> 3;
     out.putTagged(value < 0 ? ZERO_TAG - 1 - width : ZERO_TAG + width, value, width);
     if (descending) {
       out.invert(start);

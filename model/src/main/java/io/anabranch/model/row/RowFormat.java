@@ -16,7 +16,12 @@ public final class RowFormat {
 
   /** Empties the buffer and starts a row in it. */
   public static void begin(Buffer out) {
-    out.clear().put(VERSION);
+    beginNext(out.clear());
+  }
+
+  /** Starts a row after what the buffer holds. */
+  public static void beginNext(Buffer out) {
+    out.put(VERSION);
   }
 
   public static void putNull(Buffer out) {

@@ -1,5 +1,6 @@
 package io.anabranch.store.build;
 
+import io.anabranch.model.row.RowStep;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.Translator;
@@ -70,12 +71,12 @@ final class Pipeline {
     return switch (member.definition()) {
       case TreeDef.Rows rows -> rows(member, rows);
       case TreeDef.Entries entries -> entries(member, entries, source);
-      case TreeDef.Rule rule -> rule(member, new RuleTest(rule, source));
+      case TreeDef.Rule rule -> rule(member, new RuleTest(rule, source, RowStep.Joining.GENERATED));
     };
   }
 
   private Sink rows(Build.Member member, TreeDef.Rows definition) {
-    Translator translator = new Translator(definition.mapping());
+    Translator translator = new Translator(definition.mapping(), RowStep.Joining.GENERATED);
     Outlet misfits = misfits(member);
     boolean keepsKey = Translator.keepsKey(definition.mapping());
     Outlet out =
@@ -86,7 +87,6 @@ final class Pipeline {
     Buffer row = new Buffer();
     Buffer newKey = new Buffer();
     long heapBytes = Runtime.getRuntime().maxMemory();
-    Buffer candidate = new Buffer();
     int work = workOfARow(definition);
     return rows -> {
       byte[] data = rows.data();
@@ -95,23 +95,29 @@ final class Pipeline {
         int key = rows.start(i);
         int keyLength = rows.keyLength(i);
         int length = rows.start(i + 1) - key - keyLength;
+        Buffer entry = out.begin();
+        int split;
         try {
-          translator.translate(data, key + keyLength, length, row);
           if (!keepsKey) {
+            translator.translate(data, key + keyLength, length, row);
             translator.key(newKey);
+            entry.put(newKey.array(), 0, newKey.length());
+          }
+          entry.put(data, key, keyLength);
+          split = entry.length();
+          if (keepsKey) {
+            translator.append(data, rows.split(i), length, entry);
           }
         } catch (SqlException e) {
           misfits.add(rows.key(i, new Span()), Span.of(Reason.of(e)));
           continue;
         }
-        BuildMemory.requireRoomForRow(length, row.length(), heapBytes);
-        if (keepsKey) {
-          out.add(data, key, keyLength, row);
-        } else {
-          newKey.put(data, key, keyLength);
-          putLength(candidate, keyLength).put(row.array(), 0, row.length());
-          out.add(newKey.array(), 0, newKey.length(), candidate);
+        BuildMemory.requireRoomForRow(length, keepsKey ? entry.length() - split : row.length(), heapBytes);
+        if (!keepsKey) {
+          entry.putLong(keyLength, Integer.BYTES);
+          entry.put(row.array(), 0, row.length());
         }
+        out.end(split);
       }
       out.flush();
       misfits.flush();
@@ -129,12 +135,11 @@ final class Pipeline {
   }
 
   private Sink entries(Build.Member member, TreeDef.Entries definition, Layout source) {
-    EntryEncoder encoder = new EntryEncoder(source, definition.parts(), definition.predicate());
+    EntryEncoder encoder = new EntryEncoder(source, definition.parts(), definition.predicate(), RowStep.Joining.GENERATED);
     Outlet misfits = misfits(member);
     Outlet index = sortedEntries(output(member, Output.Kind.INDEX), definition, source);
     Outlet candidates = sortedEntries(output(member, Output.Kind.CANDIDATES), definition, source);
-    Buffer entry = new Buffer();
-    Buffer value = new Buffer();
+    Outlet usual = definition.unique() ? candidates : index;
     int work = workOfARow(definition);
     return rows -> {
       byte[] data = rows.data();
@@ -142,16 +147,24 @@ final class Pipeline {
         worked(work);
         int key = rows.start(i);
         int row = rows.split(i);
+        Buffer entry = usual.begin();
+        int start = entry.length();
         try {
-          if (!encoder.encode(data, key, row - key, data, row, rows.start(i + 1) - row, entry)) {
+          if (!encoder.append(data, key, row - key, data, row, rows.start(i + 1) - row, entry)) {
             continue;
           }
         } catch (SqlException e) {
           misfits.add(rows.key(i, new Span()), Span.of(Reason.of(e)));
           continue;
         }
-        Outlet out = definition.unique() && !encoder.hasNull() ? candidates : index;
-        out.add(entry.array(), 0, entry.length(), putLength(value, row - key));
+        int split = entry.length();
+        entry.putLong(row - key, Integer.BYTES);
+        byte[] made = entry.array();
+        if (definition.unique() && encoder.hasNull(made, start)) {
+          index.add(made, start, split - start, made, split, Integer.BYTES);
+        } else {
+          usual.end(split);
+        }
       }
       index.flush();
       candidates.flush();
@@ -267,10 +280,5 @@ final class Pipeline {
 
   private Output output(Build.Member member, Output.Kind kind) {
     return new Output(build.members().indexOf(member), kind);
-  }
-
-  private static Buffer putLength(Buffer buffer, int length) {
-    buffer.clear().putLong(length, Integer.BYTES);
-    return buffer;
   }
 }

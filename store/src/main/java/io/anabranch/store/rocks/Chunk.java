@@ -1,5 +1,7 @@
 package io.anabranch.store.rocks;
 
+import io.anabranch.model.row.Buffer;
+import io.anabranch.base.Words;
 import io.anabranch.base.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -14,8 +16,8 @@ public final class Chunk {
   /** The size at which a chunk is passed on. It stays in the processor's nearest caches. */
   private static final int FULL_BYTES = 16 << 10;
 
-  /** Room after the last entry, so that a whole word can be read anywhere in any key. */
-  private static final int SLACK_BYTES = Long.BYTES;
+  /** Room after the last entry, so that entries can be read and written by the word. */
+  private static final int SLACK_BYTES = Words.SLACK_BYTES;
 
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -88,13 +90,20 @@ public final class Chunk {
   }
 
   public int compareKeys(int entry, Chunk other, int otherEntry) {
-    return Arrays.compareUnsigned(
-        data,
-        start(entry),
-        split(entry),
-        other.data,
-        other.start(otherEntry),
-        other.split(otherEntry));
+    int at = start(entry);
+    int otherAt = other.start(otherEntry);
+    int length = split(entry) - at;
+    int otherLength = other.split(otherEntry) - otherAt;
+    for (int left = Math.min(length, otherLength); left > 0; left -= Long.BYTES) {
+      long mine = word(at);
+      long theirs = other.word(otherAt);
+      if (Long.numberOfLeadingZeros(mine ^ theirs) < Byte.SIZE * Math.min(left, Long.BYTES)) {
+        return Long.compareUnsigned(mine, theirs);
+      }
+      at += Long.BYTES;
+      otherAt += Long.BYTES;
+    }
+    return length - otherLength;
   }
 
   /** Returns how many of so many bytes from two offsets are equal before the first that differs. */
@@ -115,8 +124,8 @@ public final class Chunk {
   public void add(
       byte[] key, int keyFrom, int keyLength, byte[] value, int valueFrom, int valueLength) {
     int start = extend(keyLength, valueLength);
-    System.arraycopy(key, keyFrom, data, start, keyLength);
-    System.arraycopy(value, valueFrom, data, start + keyLength, valueLength);
+    Words.copy(key, keyFrom, data, start, keyLength);
+    Words.copy(value, valueFrom, data, start + keyLength, valueLength);
   }
 
   public void add(Chunk other, int entry) {
@@ -124,7 +133,7 @@ public final class Chunk {
     int keyLength = other.split(entry) - from;
     int length = other.start(entry + 1) - from;
     int start = extend(keyLength, length - keyLength);
-    System.arraycopy(other.data, from, data, start, length);
+    Words.copy(other.data, from, data, start, length);
   }
 
   /** Adds another chunk's entries, up to but not including the one at {@code to}. */
@@ -143,8 +152,25 @@ public final class Chunk {
     count += to - from;
   }
 
-  /** Adds an entry whose bytes are yet to be written, and returns where it starts. */
-  private int extend(int keyLength, int valueLength) {
+  /** Adds an entry that has been written after the last, to the array that {@link #lieIn} gives. */
+  public void addWritten(int split, int end) {
+    if (2 * count + 2 >= bounds.length) {
+      bounds = Arrays.copyOf(bounds, 3 * count + 3);
+    }
+    bounds[2 * count + 1] = split;
+    bounds[2 * ++count] = end;
+  }
+
+  /** Takes the buffer in which the entries were written. */
+  public void lieIn(Buffer buffer) {
+    data = buffer.array();
+  }
+
+  /**
+   * Adds an entry whose bytes are yet to be written, and returns where it starts. {@link
+   * Words#copy} has room to write them.
+   */
+  public int extend(int keyLength, int valueLength) {
     int at = 2 * count;
     int start = bounds[at];
     int end = start + keyLength + valueLength;

@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.Words;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Space;
 
@@ -8,13 +9,14 @@ import io.anabranch.store.rocks.Space;
  * at the restarts that the block's end lists for binary search.
  */
 final class BlockWriter {
-  /** Three lengths, a space's prefix and a tag. */
-  private static final int MOST_FRAMING_BYTES = 3 * 5 + Space.PREFIX_BYTES + Format.TAG_BYTES;
+  /** Three lengths, a space's prefix, a tag, and room for copies by the word. */
+  private static final int MOST_FRAMING_BYTES = 3 * 5 + Space.PREFIX_BYTES + Format.TAG_BYTES + Words.SLACK_BYTES;
 
   private final Encoder block = new Encoder();
   private final Encoder restarts = new Encoder();
   private final int restartInterval;
   private int untilRestart;
+  private long keyBytes;
 
   BlockWriter(int restartInterval) {
     this.restartInterval = restartInterval;
@@ -26,7 +28,7 @@ final class BlockWriter {
 
   /** Adds an entry whose key is stored as it is. */
   void add(byte[] key, Encoder value) {
-    restart();
+    restart(size());
     block
         .varint(0)
         .varint(key.length)
@@ -35,52 +37,91 @@ final class BlockWriter {
         .bytes(value.array(), 0, value.length());
   }
 
-  /** Adds an entry of a space, whose key starts with so many bytes of the one before. */
-  void add(long slot, Chunk chunk, int entry, int sharedLength) {
-    int start = chunk.start(entry);
-    int split = chunk.split(entry);
-    int end = chunk.start(entry + 1);
-    block.reserve(end - start + MOST_FRAMING_BYTES);
+  /**
+   * Adds a space's entries until the block has a size, and returns the first that is left.
+   *
+   * @param shared how many bytes the first key shares with the one before
+   * @throws IllegalArgumentException if a later key is out of order
+   */
+  int add(long slot, Chunk chunk, int from, int to, int shared, int fullBytes) {
+    byte[] data = chunk.data();
     byte[] out = block.array();
     int at = block.length();
-    if (restart()) {
-      at = header(out, at, 0, Space.PREFIX_BYTES + split - start, end - split);
-      Format.LONG.set(out, at, Long.reverseBytes(slot));
-      at += Space.PREFIX_BYTES;
-    } else {
-      start += sharedLength;
-      at = header(out, at, Space.PREFIX_BYTES + sharedLength, split - start, end - split);
+    int start = chunk.start(from);
+    int split = chunk.split(from);
+    for (int next = from + 1; ; next++) {
+      int end = chunk.start(next);
+      if (at + end - start + MOST_FRAMING_BYTES > out.length) {
+        block.length(at).reserve(end - start + MOST_FRAMING_BYTES);
+        out = block.array();
+      }
+      if (restart(at)) {
+        at = header(out, at, 0, Space.PREFIX_BYTES + split - start, end - split);
+        Words.set(out, at, Long.reverseBytes(slot));
+        at += Space.PREFIX_BYTES;
+        shared = 0;
+      } else {
+        at = header(out, at, Space.PREFIX_BYTES + shared, split - start - shared, end - split);
+      }
+      Words.copy(data, start + shared, out, at, split - start - shared);
+      at += split - start - shared + Format.TAG_BYTES;
+      Words.set(out, at - Format.TAG_BYTES, Format.VALUE);
+      Words.copy(data, split, out, at, end - split);
+      at += end - split;
+      keyBytes += split - start;
+      if (next == to || at >= fullBytes) {
+        block.length(at);
+        return next;
+      }
+      int length = split - start;
+      split = chunk.split(next);
+      shared = chunk.sharedLength(start, end, Math.min(length, split - end));
+      if (shared == split - end
+          || (shared < length && (data[start + shared] & 0xff) > (data[end + shared] & 0xff))) {
+        throw outOfOrder(chunk, next);
+      }
+      start = end;
     }
-    block.length(body(chunk.data(), start, split, end, out, at));
+  }
+
+  static IllegalArgumentException outOfOrder(Chunk chunk, int entry) {
+    return new IllegalArgumentException("the key " + chunk.copyKey(entry) + " is out of order");
+  }
+
+  /** Returns the length of all keys of a space that it was given, in any block. */
+  long keyBytes() {
+    return keyBytes;
   }
 
   private static int header(byte[] out, int at, int shared, int rest, int valueLength) {
-    at = Encoder.varint(shared, out, at);
-    at = Encoder.varint(rest + Format.TAG_BYTES, out, at);
-    return Encoder.varint(valueLength, out, at);
+    rest += Format.TAG_BYTES;
+    if ((shared | rest | valueLength >> 7) >= 0x80) {
+      return longHeader(out, at, shared, rest, valueLength);
+    }
+    int twoBytes = (0x7f - valueLength) >>> 31;
+    int length = (valueLength & 0x7f) | twoBytes << 7 | valueLength >> 7 << 8;
+    Words.set(out, at, shared | rest << 8 | length << 16);
+    return at + 3 + twoBytes;
   }
 
-  private static int body(byte[] data, int start, int split, int end, byte[] out, int at) {
-    System.arraycopy(data, start, out, at, split - start);
-    at += split - start;
-    Format.LONG.set(out, at, (long) Format.VALUE);
-    at += Format.TAG_BYTES;
-    System.arraycopy(data, split, out, at, end - split);
-    return at + end - split;
+  private static int longHeader(byte[] out, int at, int shared, int rest, int valueLength) {
+    at = Encoder.varint(shared, out, at);
+    at = Encoder.varint(rest, out, at);
+    return Encoder.varint(valueLength, out, at);
   }
 
   /** Adds an entry of an index, in which every entry restarts and no value states its length. */
   void add(byte[] key, Format.Handle handle) {
-    restart();
+    restart(size());
     handle.write(block.varint(0).varint(key.length).bytes(key));
   }
 
-  private boolean restart() {
+  private boolean restart(int at) {
     if (untilRestart-- > 0) {
       return false;
     }
     untilRestart = restartInterval - 1;
-    restarts.fixed32(block.length());
+    restarts.fixed32(at);
     return true;
   }
 

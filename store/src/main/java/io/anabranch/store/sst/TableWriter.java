@@ -47,7 +47,6 @@ public final class TableWriter implements AutoCloseable {
   private long indexBytes;
   private int topBytes;
   private int largestBlock;
-  private long keyBytes;
   private long entryBytes;
 
   /** Starts a file. A filter pays only where keys are looked up one by one. */
@@ -64,7 +63,7 @@ public final class TableWriter implements AutoCloseable {
       if (data.size() >= Tuning.BLOCK_BYTES) {
         endBlock(separator(chunk, from), PARTITION_BYTES);
       }
-      int end = pack(chunk, from, to);
+      int end = data.add(slot, chunk, from, to, sharedWithLast(chunk, from), Tuning.BLOCK_BYTES);
       if (filter != null) {
         filter.add(chunk, from, end);
       }
@@ -76,20 +75,9 @@ public final class TableWriter implements AutoCloseable {
     }
   }
 
-  /** Adds entries until the block is full, and returns the first that is left. */
-  private int pack(Chunk chunk, int from, int to) {
-    int entry = from;
-    do {
-      int shared = entry == from ? sharedWithLast(chunk, entry) : sharedWithPrevious(chunk, entry);
-      data.add(slot, chunk, entry, shared);
-      keyBytes += chunk.keyLength(entry);
-    } while (++entry < to && data.size() < Tuning.BLOCK_BYTES);
-    return entry;
-  }
-
   private int sharedWithLast(Chunk chunk, int entry) {
     if (lastKey(new Span()).compareTo(chunk.key(entry, new Span())) >= 0) {
-      throw outOfOrder(chunk, entry);
+      throw BlockWriter.outOfOrder(chunk, entry);
     }
     return Arrays.mismatch(
         key.array(),
@@ -98,24 +86,6 @@ public final class TableWriter implements AutoCloseable {
         chunk.data(),
         chunk.start(entry),
         chunk.split(entry));
-  }
-
-  private static int sharedWithPrevious(Chunk chunk, int entry) {
-    int last = chunk.start(entry - 1);
-    int lastLength = chunk.split(entry - 1) - last;
-    int next = chunk.start(entry);
-    int nextLength = chunk.split(entry) - next;
-    int shared = chunk.sharedLength(last, next, Math.min(lastLength, nextLength));
-    byte[] bytes = chunk.data();
-    if (shared == nextLength
-        || (shared < lastLength && (bytes[last + shared] & 0xff) > (bytes[next + shared] & 0xff))) {
-      throw outOfOrder(chunk, entry);
-    }
-    return shared;
-  }
-
-  private static IllegalArgumentException outOfOrder(Chunk chunk, int entry) {
-    return new IllegalArgumentException("the key " + chunk.copyKey(entry) + " is out of order");
   }
 
   /** Shows the last key that was added. */
@@ -224,8 +194,8 @@ public final class TableWriter implements AutoCloseable {
         .number("rocksdb.num.data.blocks", blocks)
         .number("rocksdb.num.entries", entries)
         .number(
-            "rocksdb.raw.key.size", keyBytes + entries * (Space.PREFIX_BYTES + Format.TAG_BYTES))
-        .number("rocksdb.raw.value.size", entryBytes - keyBytes);
+            "rocksdb.raw.key.size", data.keyBytes() + entries * (Space.PREFIX_BYTES + Format.TAG_BYTES))
+        .number("rocksdb.raw.value.size", entryBytes - data.keyBytes());
   }
 
   /** Returns 20 random digits in base 36. */

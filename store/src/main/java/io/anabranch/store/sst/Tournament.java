@@ -91,13 +91,18 @@ final class Tournament {
       return entries.count();
     }
     Run rival = runs[second];
+    // Steps that double find a short lead at once, and a long one in a few.
     int end = run.at + 1;
-    for (; end < entries.count(); end++) {
-      long head = entries.head(end);
+    int limit = entries.count();
+    for (int step = 1; end < limit; step = Math.min(2 * step, (limit - end + 1) / 2)) {
+      int entry = end + step - 1;
+      long head = entries.head(entry);
       if (head > heads[second]
           || (head == heads[second]
-              && entries.compareKeys(end, rival.versions.entries(), rival.at) >= 0)) {
-        break;
+              && entries.compareKeys(entry, rival.versions.entries(), rival.at) >= 0)) {
+        limit = entry;
+      } else {
+        end = entry + 1;
       }
     }
     return end;

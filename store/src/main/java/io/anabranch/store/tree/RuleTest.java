@@ -1,5 +1,9 @@
 package io.anabranch.store.tree;
 
+import java.util.function.Function;
+import java.util.List;
+import io.anabranch.model.row.Buffer;
+import io.anabranch.model.row.RowStep;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Evaluator;
@@ -13,11 +17,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Tests rows against a rule, for one thread. */
 public final class RuleTest {
-  private final Evaluator condition;
+  /** Appends the reason, if the condition is false. */
+  private final RowStep test;
+
+  private final Buffer reason = new Buffer();
   private final Frame frame;
 
   public RuleTest(TreeDef.Rule rule, Layout layout) {
-    condition = Evaluator.ofStored(rule.condition(), layout);
+    this(rule, layout, RowStep.Joining.LOOPED);
+  }
+
+  public RuleTest(TreeDef.Rule rule, Layout layout, RowStep.Joining joining) {
+    Function<Frame, @Nullable Object> condition =
+        Evaluator.ofStored(rule.condition(), layout).asFunction();
+    RowStep step =
+        (row, out, _) -> {
+          if (condition.apply(row) instanceof Boolean holds && !holds) {
+            out.put(Reason.FALSE_RULE.array());
+          }
+        };
+    test = joining.join(List.of(layout, rule.condition()), List.of(step));
     frame = new Frame(layout);
   }
 
@@ -30,10 +49,8 @@ public final class RuleTest {
   /** Returns the stored {@link Reason} why a row does not fit, or null if it does. */
   public @Nullable Bytes misfit(Span row) {
     try {
-      return Objects.equals(
-              condition.evaluate(frame.row(row.array(), row.from(), row.length())), false)
-          ? Reason.FALSE_RULE
-          : null;
+      test.append(frame.row(row.array(), row.from(), row.length()), reason.clear(), 0);
+      return reason.length() == 0 ? null : reason.toBytes();
     } catch (SqlException e) {
       return Reason.of(e);
     }

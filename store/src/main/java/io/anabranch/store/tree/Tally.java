@@ -82,31 +82,25 @@ public record Tally(long count, long digest) {
       digest += hash(key, value);
     }
 
-    public void add(
-        byte[] key, int keyFrom, int keyLength, byte[] value, int valueFrom, int valueLength) {
-      count++;
-      digest += mix(hash(key, keyFrom, keyLength), hash(value, valueFrom, valueLength));
-    }
-
     public void add(Chunk chunk) {
       byte[] data = chunk.data();
       long sum = 0;
       long lastWord = 0;
       long valueHash = 0;
-      for (int entry = 0; entry < chunk.count(); entry++) {
-        int start = chunk.start(entry);
+      for (int entry = 0, start = 0, end; entry < chunk.count(); entry++, start = end) {
         int split = chunk.split(entry);
-        int length = chunk.start(entry + 1) - split;
+        end = chunk.start(entry + 1);
+        int length = end - split;
         // An index's values are short and nearly all the same, so one hash serves many.
         long word =
             length < Long.BYTES
-                ? (chunk.word(split) & ~(-1L >>> (Byte.SIZE * length))) | length
+                ? (chunk.word(split) & ~(-1L >>> (Byte.SIZE * length))) | length | Long.BYTES
                 : 0;
         if (word == 0 || word != lastWord) {
-          valueHash = hash(data, split, length);
+          valueHash = Komihash.of(data, split, length);
           lastWord = word;
         }
-        sum += mix(hash(data, start, split - start), valueHash);
+        sum += mix(Komihash.of(data, start, split - start), valueHash);
       }
       count += chunk.count();
       digest += sum;
