@@ -12,7 +12,7 @@ public final class DirectFile implements AutoCloseable {
   /** The disk is given only whole pages. */
   public static final int PAGE_BYTES = 4 << 10;
 
-  private static final int TRANSFER_BYTES = 288 << 10;
+  private static final int TRANSFER_BYTES = QuietDisk.PIECE_BYTES + (32 << 10);
   private static final OpenOption DIRECT = directOption();
 
   /**

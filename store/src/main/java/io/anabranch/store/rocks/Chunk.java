@@ -166,11 +166,8 @@ public final class Chunk {
     data = buffer.array();
   }
 
-  /**
-   * Adds an entry whose bytes are yet to be written, and returns where it starts. {@link
-   * Words#copy} has room to write them.
-   */
-  public int extend(int keyLength, int valueLength) {
+  /** Adds an entry whose bytes are yet to be written, and returns where it starts. */
+  private int extend(int keyLength, int valueLength) {
     int at = 2 * count;
     int start = bounds[at];
     int end = start + keyLength + valueLength;

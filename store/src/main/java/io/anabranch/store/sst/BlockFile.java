@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.Words;
 import io.anabranch.base.Caching;
 import io.anabranch.base.DirectFile;
 import io.anabranch.base.LargeWork;
@@ -24,22 +25,34 @@ final class BlockFile implements AutoCloseable {
   private static final int READ_AHEAD_BYTES = 64 << 10;
 
   /** The system reads nothing ahead of a direct read. */
-  private static final int DIRECT_READ_AHEAD_BYTES = 256 << 10;
+  private static final int DIRECT_READ_AHEAD_BYTES = QuietDisk.PIECE_BYTES;
 
   /** For all the files that one merge has open. */
-  private static final int SHARED_READ_AHEAD_BYTES = 8 << 20;
+  private static final int SHARED_READ_AHEAD_BYTES = 4 << 20;
 
   private final Path path;
   private final int mostBlockBytes;
   private final @Nullable DirectFile direct;
   private final FileChannel channel;
-  private final Encoder stored = new Encoder();
   private final Decoder in = new Decoder();
   private int directAheadBytes = DIRECT_READ_AHEAD_BYTES;
   private byte checksumKind = Format.CRC32C_CHECKSUM;
 
-  /** Where in the file the bytes of {@link #stored} start. */
-  private long storedFrom;
+  /** Some bytes of the file. */
+  private static final class Window {
+    final Encoder bytes = new Encoder();
+    long from;
+
+    boolean reaches(long offset) {
+      return offset >= from && offset <= from + bytes.length();
+    }
+  }
+
+  /** The window that was read last. */
+  private Window stored = new Window();
+
+  /** Keeps what was read ahead of a scan, while that looks up its next blocks in the index. */
+  private Window other = new Window();
 
   /** What a reader needs of a table's footer and properties. */
   record Contents(
@@ -72,7 +85,7 @@ final class BlockFile implements AutoCloseable {
   /** Reads the footer, which also says how the blocks are checked. */
   Contents contents() {
     int at = fetch(Failures.call(channel::size) - Format.FOOTER_BYTES, Format.FOOTER_BYTES);
-    byte[] footer = Arrays.copyOfRange(stored.array(), at, at + Format.FOOTER_BYTES);
+    byte[] footer = Arrays.copyOfRange(stored.bytes.array(), at, at + Format.FOOTER_BYTES);
     if ((long) Format.LONG.get(footer, Format.FOOTER_MAGIC_AT) != Format.MAGIC
         || (int) Format.INT.get(footer, Format.FOOTER_VERSION_AT) != Tuning.TABLE_VERSION
         || (footer[0] != Format.CRC32C_CHECKSUM && footer[0] != Format.XXH3_CHECKSUM)) {
@@ -119,19 +132,22 @@ final class BlockFile implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Replaces the content of a buffer with a block. */
+  /** Replaces the content of a buffer with a block, and leaves room to read it by the word. */
   void read(Format.Handle handle, Encoder into) {
     int size = handle.size();
     int at = check(handle);
-    byte[] bytes = stored.array();
+    byte[] bytes = stored.bytes.array();
     byte compression = bytes[at + size];
     into.length(0);
     switch (compression) {
-      case Format.UNCOMPRESSED -> into.bytes(bytes, at, size);
+      case Format.UNCOMPRESSED -> {
+ into.reserve(size + Words.SLACK_BYTES);
+ into.bytes(bytes, at, size);
+}
       case Format.LZ4_COMPRESSED -> {
         int length = Math.toIntExact(in.at(bytes, at).varint());
         expect(length);
-        into.reserve(length);
+        into.reserve(length + Words.SLACK_BYTES);
         into.length(
             Format.LZ4
                 .safeDecompressor()
@@ -155,8 +171,8 @@ final class BlockFile implements AutoCloseable {
     int size = handle.size();
     expect(size);
     int at = fetch(handle.offset(), size + Format.TRAILER_BYTES);
-    if (Format.checksum(checksumKind, stored.array(), at, size)
-        != (int) Format.INT.get(stored.array(), at + size + 1)) {
+    if (Format.checksum(checksumKind, stored.bytes.array(), at, size)
+        != (int) Format.INT.get(stored.bytes.array(), at + size + 1)) {
       throw damaged("has a wrong checksum at " + handle.offset());
     }
     return at;
@@ -164,22 +180,26 @@ final class BlockFile implements AutoCloseable {
 
   /** Makes {@link #stored} hold some bytes of the file, and returns where in it they start. */
   private int fetch(long offset, int length) {
-    long storedTo = storedFrom + stored.length();
-    if (offset < storedFrom || offset + length > storedTo) {
-      boolean follows = offset >= storedFrom && offset <= storedTo;
+    if (!stored.reaches(offset)) {
+      Window left = stored;
+      stored = other;
+      other = left;
+    }
+    boolean follows = stored.reaches(offset);
+    if (!follows || !stored.reaches(offset + length)) {
       int ahead = direct == null ? READ_AHEAD_BYTES : directAheadBytes;
       int wanted = follows ? Math.max(length, ahead) : length;
-      stored.length(0).reserve(wanted);
-      ByteBuffer buffer = ByteBuffer.wrap(stored.array(), 0, wanted);
+      stored.bytes.length(0).reserve(wanted);
+      ByteBuffer buffer = ByteBuffer.wrap(stored.bytes.array(), 0, wanted);
       while (buffer.position() < length) {
         if (offset < 0 || Failures.read(path, () -> read(buffer, offset + buffer.position())) < 0) {
           throw damaged("is cut short");
         }
       }
-      storedFrom = offset;
-      stored.length(buffer.position());
+      stored.from = offset;
+      stored.bytes.length(buffer.position());
     }
-    return (int) (offset - storedFrom);
+    return (int) (offset - stored.from);
   }
 
   private int read(ByteBuffer into, long offset) throws IOException {

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * of the Raft log never waits behind much.
  */
 final class BlockOutput implements AutoCloseable {
-  private static final int PIECE_BYTES = 256 << 10;
-
   /** Looking for a match at every other byte takes a fifth less time, for 3% more bytes. */
   private static final int ACCELERATION = 2;
 
@@ -27,9 +25,11 @@ final class BlockOutput implements AutoCloseable {
   private final LZ4JNIFastResetCompressor compressor;
   private final Encoder pending = new Encoder();
   private @Nullable DirectFile direct;
+  private final int pieceBytes;
   private long written;
 
-  BlockOutput(Path file, Caching caching) {
+  BlockOutput(Path file, Caching caching, int pieceBytes) {
+    this.pieceBytes = pieceBytes;
     channel =
         Failures.call(() ->
             FileChannel.open(
@@ -73,7 +73,7 @@ final class BlockOutput implements AutoCloseable {
     Format.Handle handle = new Format.Handle(written + start, size);
     pending.fixed8(compression);
     pending.fixed32(Format.checksum(Format.CRC32C_CHECKSUM, pending.array(), start, size));
-    if (pending.length() >= PIECE_BYTES) {
+    if (pending.length() >= pieceBytes) {
       // A partial page would go to the disk twice.
       write(pending.length() / DirectFile.PAGE_BYTES * DirectFile.PAGE_BYTES);
     }

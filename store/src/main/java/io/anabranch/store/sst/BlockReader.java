@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.Words;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Span;
 import java.util.Arrays;
@@ -97,10 +98,10 @@ final class BlockReader {
 
   private void readKey(byte[] bytes, int at, int shared, int rest) {
     keyLength = shared + rest;
-    if (keyLength > key.length) {
-      key = Arrays.copyOf(key, 2 * keyLength);
+    if (keyLength + Words.SLACK_BYTES > key.length) {
+      key = Arrays.copyOf(key, 2 * keyLength + Words.SLACK_BYTES);
     }
-    System.arraycopy(bytes, at, key, shared, rest);
+    Words.copy(bytes, at, key, shared, rest);
   }
 
   /** Returns whether the key differs from the one before only in its tag. */

@@ -7,7 +7,7 @@ import java.util.function.IntConsumer;
 
 /** Reads all of a table that {@link TableWriter} made, and copies no entry. */
 public final class BuiltTable {
-  /** Sees each entry where it lies. */
+  /** Sees each entry where it lies, in arrays that can be read by the word past its end. */
   public interface Visitor {
     void visit(
         byte[] key, int keyFrom, int keyLength, byte[] value, int valueFrom, int valueLength);

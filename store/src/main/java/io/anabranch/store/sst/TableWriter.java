@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
 import io.anabranch.store.rocks.Chunk;
@@ -54,7 +55,8 @@ public final class TableWriter implements AutoCloseable {
     this.slot = slot;
     key.bytes(Keys.of(slot).array());
     filter = filtered ? new FilterWriter(slot) : null;
-    output = new BlockOutput(file, caching);
+    // A task has one file of rows open, but may have dozens for its indexes.
+    output = new BlockOutput(file, caching, QuietDisk.PIECE_BYTES / (filtered ? 1 : 2));
   }
 
   /** Adds a chunk's entries, up to but not including the one at {@code to}. */

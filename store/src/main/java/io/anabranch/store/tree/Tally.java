@@ -82,6 +82,14 @@ public record Tally(long count, long digest) {
       digest += hash(key, value);
     }
 
+    /** Each array must run on for 16 bytes after its part. */
+    public void add(
+        byte[] key, int keyFrom, int keyLength, byte[] value, int valueFrom, int valueLength) {
+      count++;
+      digest +=
+          mix(Komihash.of(key, keyFrom, keyLength), Komihash.of(value, valueFrom, valueLength));
+    }
+
     public void add(Chunk chunk) {
       byte[] data = chunk.data();
       long sum = 0;

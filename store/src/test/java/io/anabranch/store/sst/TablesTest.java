@@ -474,7 +474,7 @@ class TablesTest {
   void aBlockOfAnotherLayoutIsRefused(int flag) {
     Path table = folder.resolve("flagged.sst");
     Format.Handle block;
-    try (var output = new BlockOutput(table, caching)) {
+    try (var output = new BlockOutput(table, caching, 256 << 10)) {
       Encoder content = new Encoder().fixed32(0).fixed32(1 << flag | 1);
       block = output.add(content.array(), content.length());
       output.finish(block, block);
