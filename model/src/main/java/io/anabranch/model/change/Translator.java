@@ -1,9 +1,5 @@
 package io.anabranch.model.change;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.ToLongFunction;
-import java.util.function.Function;
-import io.anabranch.model.row.RowStep;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -35,7 +31,18 @@ public final class Translator {
   /** A row in the new layout, and its key there. */
   public record Translated(Bytes key, Bytes row) {}
 
-  private final RowStep steps;
+  /** Writes the next field or fields of the new row. */
+  private sealed interface Step {}
+
+  private record Copy(int first, int last) implements Step {}
+
+  private record Literal(Bytes field) implements Step {}
+
+  private record ComputeLong(Evaluator value) implements Step {}
+
+  private record Compute(Type type, Evaluator value) implements Step {}
+
+  private final Step[] steps;
   private final Frame frame;
   private final RowCodec target;
   private final RowView targetView;
@@ -43,11 +50,19 @@ public final class Translator {
   private Buffer lastRow = scratch;
 
   public Translator(RowMapping mapping) {
-    this(mapping, RowStep.Joining.LOOPED);
-  }
-
-  public Translator(RowMapping mapping, RowStep.Joining joining) {
-    steps = joining.join(mapping, plan(mapping));
+    List<Step> plan = new ArrayList<>();
+    for (Expr value : mapping.values()) {
+      Step step = compile(Unpinned.settle(value), mapping.from());
+      if (step instanceof Copy next
+          && !plan.isEmpty()
+          && plan.getLast() instanceof Copy run
+          && run.last() + 1 == next.first()) {
+        plan.set(plan.size() - 1, new Copy(run.first(), next.last()));
+      } else {
+        plan.add(step);
+      }
+    }
+    steps = plan.toArray(Step[]::new);
     frame = new Frame(mapping.from());
     target = new RowCodec(mapping.to());
     targetView = new RowView(mapping.to());
@@ -59,66 +74,21 @@ public final class Translator {
     return this;
   }
 
-  private static List<RowStep> plan(RowMapping mapping) {
-    List<Expr> values = mapping.values().stream().map(Unpinned::settle).toList();
-    int[] fields =
-        values.stream().mapToInt(value -> RowCodec.storedField(mapping.from(), value)).toArray();
-    List<RowStep> plan = new ArrayList<>();
-    for (int first = 0, last; first < fields.length; first = last + 1) {
-      last = first;
-      while (fields[last] >= 0 && last + 1 < fields.length && fields[last + 1] == fields[last] + 1) {
-        last++;
-      }
-      plan.add(
-          fields[first] >= 0
-              ? copy(fields[first], fields[last])
-              : compute(values.get(first), mapping.from()));
+  private static Step compile(Expr value, Layout from) {
+    Optional<ColumnId> column = Exprs.storedColumn(value);
+    if (column.isPresent()) {
+      int field = RowCodec.fieldOf(from, column.get());
+      return new Copy(field, field);
     }
-    return plan;
-  }
-
-  private static RowStep copy(int first, int last) {
-    return (frame, out, start) -> {
-      frame.view().copyFields(first, last, out);
-      requireRoom(frame, out, start);
-    };
-  }
-
-  private static RowStep compute(Expr value, Layout from) {
-    Type type = value.type();
     if (value instanceof Expr.Constant constant) {
       Buffer field = new Buffer();
-      RowFormat.put(type, Exprs.value(constant), field);
-      return (frame, out, start) -> {
-        out.put(field.array(), 0, field.length());
-        requireRoom(frame, out, start);
-      };
+      RowFormat.put(constant.type(), Exprs.value(constant), field);
+      return new Literal(field.toBytes());
     }
     Evaluator evaluator = Evaluator.ofStored(value, from);
-    if (type.isLong()) {
-      ToLongFunction<Frame> unboxed = evaluator.asLongFunction();
-      return (frame, out, start) -> {
-        long number = unboxed.applyAsLong(frame);
-        if (frame.wasNull()) {
-          RowFormat.putNull(out);
-        } else {
-          RowFormat.putLong(number, out);
-        }
-        requireRoom(frame, out, start);
-      };
-    }
-    Function<Frame, @Nullable Object> boxed = evaluator.asFunction();
-    return (frame, out, start) -> {
-      RowFormat.put(type, boxed.apply(frame), out);
-      requireRoom(frame, out, start);
-    };
-  }
-
-  private static void requireRoom(Frame frame, Buffer out, int start) {
-    if (out.length() - start > RowLimits.COMPUTED_BYTES) {
-      RowLimits.require(
-          out.length() - start, (long) frame.view().length() + RowLimits.COMPUTED_BYTES);
-    }
+    return value.type().isLong()
+        ? new ComputeLong(evaluator)
+        : new Compute(value.type(), evaluator);
   }
 
   /** Returns whether every row keeps its key's bytes, and so its place in the order. */
@@ -158,16 +128,27 @@ public final class Translator {
    * @throws SqlException if a value cannot be converted, or the row grows by too much
    */
   public void translate(byte[] row, int from, int length, Buffer out) {
-    append(row, from, length, out.clear());
+    RowView source = frame.row(row, from, length).view();
+    RowFormat.begin(out);
+    long most = (long) length + RowLimits.COMPUTED_BYTES;
+    for (Step step : steps) {
+      if (step instanceof Copy copy) {
+        source.copyFields(copy.first(), copy.last(), out);
+      } else if (step instanceof ComputeLong compute) {
+        long value = compute.value().evaluateLong(frame);
+        if (frame.wasNull()) {
+          RowFormat.putNull(out);
+        } else {
+          RowFormat.putLong(value, out);
+        }
+      } else if (step instanceof Literal literal) {
+        out.put(literal.field().array());
+      } else if (step instanceof Compute compute) {
+        RowFormat.put(compute.type(), compute.value().evaluate(frame), out);
+      }
+      RowLimits.require(out.length(), most);
+    }
     lastRow = out;
-  }
-
-  /** Does the same after what the buffer holds. A failure leaves part of a row there. */
-  public void append(byte[] row, int from, int length, Buffer out) {
-    int start = out.length();
-    frame.row(row, from, length);
-    RowFormat.beginNext(out);
-    steps.append(frame, out, start);
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.anabranch.model.expr;
 
-import java.util.function.ToLongFunction;
-import java.util.function.Function;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.Layout;
 import java.util.List;
@@ -81,16 +79,6 @@ public final class Evaluator {
   /** Returns an integer, date or timestamp unboxed. {@link Frame#wasNull} tells if it is NULL. */
   public long evaluateLong(Frame frame) {
     return root.unboxed(frame);
-  }
-
-  /** Returns {@link #evaluate} in a form that generated code can see through. */
-  public Function<Frame, @Nullable Object> asFunction() {
-    return root::value;
-  }
-
-  /** Does the same for {@link #evaluateLong}. */
-  public ToLongFunction<Frame> asLongFunction() {
-    return root::unboxed;
   }
 
   /** Returns whether a condition is true, as WHERE asks: NULL is not. */

@@ -1,6 +1,5 @@
 package io.anabranch.model.row;
 
-import io.anabranch.base.Words;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.LargeWork;
 import java.lang.invoke.MethodHandles;
@@ -20,7 +19,7 @@ public final class Buffer {
   private byte[] array = new byte[128];
   private int length;
 
-  /** Returns the backing array, which is valid up to {@link #length} until the next write. It runs on for at least {@link Words#SLACK_BYTES}. */
+  /** Returns the backing array, which is valid up to {@link #length} until the next write. */
   public byte[] array() {
     return array;
   }
@@ -32,11 +31,6 @@ public final class Buffer {
   public Buffer clear() {
     length = 0;
     return this;
-  }
-
-  /** Drops all but the first bytes. */
-  public void truncate(int kept) {
-    length = kept;
   }
 
   /** Empties it, and gives up the room that a long content took. */
@@ -56,7 +50,7 @@ public final class Buffer {
   }
 
   public void put(byte[] bytes, int from, int count) {
-    Words.copy(bytes, from, room(count), length, count);
+    System.arraycopy(bytes, from, room(count), length, count);
     length += count;
   }
 
@@ -80,7 +74,7 @@ public final class Buffer {
     byte[] target = room(count + 2);
     int at = length;
     target[at] = (byte) before;
-    Words.copy(bytes, from, target, at + 1, count);
+    System.arraycopy(bytes, from, target, at + 1, count);
     target[at + 1 + count] = (byte) after;
     length = at + count + 2;
   }
@@ -103,12 +97,12 @@ public final class Buffer {
 
   /** Returns the array, once it has room for so many more bytes. */
   private byte[] room(int count) {
-    return length + count + Words.SLACK_BYTES <= array.length ? array : grow(count);
+    return length + count <= array.length ? array : grow(count);
   }
 
   private byte[] grow(int count) {
     LargeWork.expect(length + count);
-    array = Arrays.copyOf(array, grownSize(array.length, length + count + Words.SLACK_BYTES));
+    array = Arrays.copyOf(array, grownSize(array.length, length + count));
     return array;
   }
 }

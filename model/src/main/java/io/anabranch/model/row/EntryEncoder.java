@@ -1,8 +1,5 @@
 package io.anabranch.model.row;
 
-import java.util.stream.IntStream;
-import java.util.function.ToLongFunction;
-import java.util.function.Function;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -41,7 +38,8 @@ public final class EntryEncoder {
   private final @Nullable Evaluator predicate;
   private final Evaluator[] values;
 
-  private final RowStep steps;
+  /** For each part, the field that holds it as it is, or -1 if it must be computed. */
+  private final int[] fields;
 
   /** How many of a row's first fields hold all that the index reads. */
   private final int fieldsRead;
@@ -50,21 +48,13 @@ public final class EntryEncoder {
   private final boolean nullsDistinct;
 
   private final Buffer scratch = new Buffer();
+  private int prefixLength;
+  private boolean hasNull;
 
   public EntryEncoder(Layout layout, List<Index.Part> parts, @Nullable Expr predicate) {
-    this(layout, parts, predicate, RowStep.Joining.LOOPED);
-  }
-
-  public EntryEncoder(
-      Layout layout, List<Index.Part> parts, @Nullable Expr predicate, RowStep.Joining joining) {
     codec = KeyCodec.forIndex(parts);
     nullsDistinct = parts.stream().allMatch(part -> part.nullsEqual() == null);
-    mostBytes =
-        parts.stream()
-            .map(Index.Part::mostEntryBytes)
-            .filter(Objects::nonNull)
-            .min(Integer::compare)
-            .orElse(Integer.MAX_VALUE);
+    mostBytes = mostBytes(parts);
     frame = new Frame(layout);
     if (isBounded(parts)) {
       frame.counting(Steps.boundedForEachRow());
@@ -74,12 +64,7 @@ public final class EntryEncoder {
         parts.stream()
             .map(part -> Evaluator.ofIndex(part.value(), layout))
             .toArray(Evaluator[]::new);
-    steps =
-        joining.join(
-            List.of(layout, parts),
-            IntStream.range(0, parts.size())
-                .mapToObj(i -> step(i, RowCodec.storedField(layout, parts.get(i).value())))
-                .toList());
+    fields = parts.stream().mapToInt(part -> RowCodec.storedField(layout, part.value())).toArray();
     fieldsRead =
         Stream.concat(parts.stream().map(Index.Part::value), Stream.ofNullable(predicate))
             .flatMap(expr -> Exprs.columns(expr).stream())
@@ -88,37 +73,13 @@ public final class EntryEncoder {
             .orElse(0);
   }
 
-  /** Returns the step for a part, which is a field as it is, or must be computed for -1. */
-  private RowStep step(int index, int field) {
-    KeyPart part = codec.part(index);
-    int most = mostBytes;
-    if (field >= 0) {
-      return (row, out, start) -> {
-        part.putField(row.view(), field, out);
-        requireRoom(out.length() - start, most);
-      };
-    }
-    RowStep computed = computed(part, values[index]);
-    return (row, out, start) -> {
-      computed.append(row, out, start);
-      requireRoom(out.length() - start, most);
-    };
-  }
-
-  private static RowStep computed(KeyPart part, Evaluator value) {
-    if (!part.isLong()) {
-      Function<Frame, @Nullable Object> boxed = value.asFunction();
-      return (row, out, _) -> part.put(boxed.apply(row), out);
-    }
-    ToLongFunction<Frame> unboxed = value.asLongFunction();
-    return (row, out, _) -> {
-      long number = unboxed.applyAsLong(row);
-      if (row.wasNull()) {
-        part.put(null, out);
-      } else {
-        part.putLong(number, out);
-      }
-    };
+  /** Returns the length past which an entry is refused. */
+  public static int mostBytes(List<Index.Part> parts) {
+    return parts.stream()
+        .map(Index.Part::mostEntryBytes)
+        .filter(Objects::nonNull)
+        .min(Integer::compare)
+        .orElse(Integer.MAX_VALUE);
   }
 
   /** Counts the work of its expressions. */
@@ -139,8 +100,8 @@ public final class EntryEncoder {
    */
   public @Nullable Entry encode(Bytes key, Bytes row) {
     try {
-      return append(key.array(), 0, key.length(), row.array(), 0, row.length(), scratch.clear())
-          ? new Entry(scratch.toBytes(), scratch.length() - key.length(), hasNull(scratch.array(), 0))
+      return encode(key.array(), 0, key.length(), row.array(), 0, row.length(), scratch)
+          ? new Entry(scratch.toBytes(), prefixLength, hasNull)
           : null;
     } finally {
       scratch.release();
@@ -148,20 +109,32 @@ public final class EntryEncoder {
     }
   }
 
-  /**
-   * Appends a row's entry, or returns false if the row has none. A failure leaves part of an entry
-   * in the buffer.
-   */
-  public boolean append(
+  /** Replaces the buffer's content with a row's entry, or returns false if the row has none. */
+  public boolean encode(
       byte[] key, int keyFrom, int keyLength, byte[] row, int from, int length, Buffer out) {
-    frame.view().wrapFirst(fieldsRead, row, from, length);
+    out.clear();
+    RowView view = frame.view();
+    view.wrapFirst(fieldsRead, row, from, length);
     frame.beginRow();
     if (predicate != null && !predicate.test(frame)) {
       return false;
     }
-    int start = out.length();
-    steps.append(frame, out, start);
-    requireRoom(out.length() - start + keyLength, mostBytes);
+    hasNull = false;
+    for (int i = 0; i < fields.length; i++) {
+      int field = fields[i];
+      if (field >= 0) {
+        hasNull |= view.isNull(field);
+        codec.part(i).putField(view, field, out);
+      } else {
+        int start = out.length();
+        putComputed(i, out);
+        hasNull |= KeyPart.isNull(out.array(), start);
+      }
+      requireRoom(out.length());
+    }
+    hasNull &= nullsDistinct;
+    prefixLength = out.length();
+    requireRoom(prefixLength + keyLength);
     out.put(key, keyFrom, keyLength);
     return true;
   }
@@ -177,7 +150,7 @@ public final class EntryEncoder {
     try {
       if (predicate == null || predicate.test(frame)) {
         for (; known < values.length; known++) {
-          computed(codec.part(known), values[known]).append(frame, out, 0);
+          putComputed(known, out);
         }
       }
     } catch (SqlException _) {
@@ -191,7 +164,7 @@ public final class EntryEncoder {
     return known == 0 ? null : out.toBytes();
   }
 
-  private static void requireRoom(int bytes, int mostBytes) {
+  private void requireRoom(int bytes) {
     if (bytes > mostBytes) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -201,12 +174,35 @@ public final class EntryEncoder {
     }
   }
 
+  private void putComputed(int index, Buffer out) {
+    KeyPart part = codec.part(index);
+    if (part.isLong()) {
+      long value = values[index].evaluateLong(frame);
+      if (frame.wasNull()) {
+        part.put(null, out);
+      } else {
+        part.putLong(value, out);
+      }
+    } else {
+      part.put(values[index].evaluate(frame), out);
+    }
+  }
+
+  /** Returns the length of the parts of the entry that was encoded last. */
+  public int prefixLength() {
+    return prefixLength;
+  }
+
   /** Returns the length of the parts of the entry at an offset. */
   public int prefixLength(byte[] entry, int from) {
     return codec.length(entry, from);
   }
 
-  /** Returns whether a NULL exempts the entry at an offset from uniqueness. */
+  /** Returns whether a NULL exempts the entry that was encoded last from uniqueness. */
+  public boolean hasNull() {
+    return hasNull;
+  }
+
   public boolean hasNull(byte[] entry, int from) {
     return nullsDistinct && codec.hasNull(entry, from);
   }

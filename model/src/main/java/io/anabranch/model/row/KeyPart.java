@@ -27,12 +27,12 @@ import org.jspecify.annotations.Nullable;
  * sign and width, then that many bytes. Any other value is a marker, then bytes that sort rightly,
  * ended by 0x00, with 0x00 and 0x01 inside them escaped. A descending part has every bit flipped.
  */
-record KeyPart(Type type, boolean descending, boolean nullsFirst, boolean isLong, boolean isPadded, boolean storedFormSorts) {
+final class KeyPart {
   private static final byte LOW_NULL = 0x00;
   private static final byte HIGH_NULL = (byte) 0xFF;
-  private static final int ZERO_TAG = 0x80;
-  private static final int MARKER = 0x40;
-  private static final byte END = 0x00;
+  static final int ZERO_TAG = 0x80;
+  static final int MARKER = 0x40;
+  static final byte END = 0x00;
   private static final byte ESCAPE = 0x01;
   private static final long EACH_BYTE = 0x0101010101010101L;
 
@@ -41,8 +41,40 @@ record KeyPart(Type type, boolean descending, boolean nullsFirst, boolean isLong
 
   static final byte ABOVE_VALUES = HIGH_NULL;
 
+  private final Type type;
+  private final boolean descending;
+  private final boolean nullsFirst;
+  private final boolean isLong;
+  private final boolean isPadded;
+  private final boolean storedFormSorts;
+
   KeyPart(Type type, boolean descending, boolean nullsFirst) {
-    this(type, descending, nullsFirst, type.isLong(), type.kind() == Kind.CHAR, storedFormSorts(type));
+    this.type = type;
+    this.descending = descending;
+    this.nullsFirst = nullsFirst;
+    isLong = type.isLong();
+    isPadded = type.kind() == Kind.CHAR;
+    storedFormSorts = storedFormSorts(type);
+  }
+
+  boolean descending() {
+    return descending;
+  }
+
+  boolean isLong() {
+    return isLong;
+  }
+
+  boolean isPadded() {
+    return isPadded;
+  }
+
+  boolean storedFormSorts() {
+    return storedFormSorts;
+  }
+
+  byte nullByte() {
+    return nullsFirst ? LOW_NULL : HIGH_NULL;
   }
 
   static KeyPart ascending(Type type) {
@@ -51,7 +83,7 @@ record KeyPart(Type type, boolean descending, boolean nullsFirst, boolean isLong
 
   void put(@Nullable Object value, Buffer out) {
     if (value == null) {
-      out.put(nullsFirst ? LOW_NULL : HIGH_NULL);
+      out.put(nullByte());
     } else if (isLong) {
       putLong((Long) value, out);
     } else {
@@ -75,7 +107,7 @@ record KeyPart(Type type, boolean descending, boolean nullsFirst, boolean isLong
 
   void putLong(long value, Buffer out) {
     int start = out.length();
-    int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(value ^ value >> 63)) >> 3;
+    int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(value < 0 ? ~value : value)) / Byte.SIZE;
     out.putTagged(value < 0 ? ZERO_TAG - 1 - width : ZERO_TAG + width, value, width);
     if (descending) {
       out.invert(start);
@@ -107,9 +139,14 @@ record KeyPart(Type type, boolean descending, boolean nullsFirst, boolean isLong
     for (int at = from; at < end; at += Long.BYTES) {
       int past = Math.max(0, at + Long.BYTES - end);
       long word = (long) Buffer.WORD.get(bytes, at) | ~(-1L << (Byte.SIZE * past));
-      low |= (word - EACH_BYTE * (ESCAPE + 1)) & ~word;
+      low |= escapes(word);
     }
-    return (low & (EACH_BYTE << (Byte.SIZE - 1))) != 0;
+    return low != 0;
+  }
+
+  /** Returns zero if none of eight bytes needs an escape. */
+  static long escapes(long word) {
+    return (word - EACH_BYTE * (ESCAPE + 1)) & ~word & (EACH_BYTE << (Byte.SIZE - 1));
   }
 
   private static void putEscaped(byte[] bytes, int from, int end, Buffer out) {

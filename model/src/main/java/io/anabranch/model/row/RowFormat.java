@@ -16,12 +16,7 @@ public final class RowFormat {
 
   /** Empties the buffer and starts a row in it. */
   public static void begin(Buffer out) {
-    beginNext(out.clear());
-  }
-
-  /** Starts a row after what the buffer holds. */
-  public static void beginNext(Buffer out) {
-    out.put(VERSION);
+    out.clear().put(VERSION);
   }
 
   public static void putNull(Buffer out) {

@@ -1,6 +1,7 @@
 package io.anabranch.store.build;
 
 import io.anabranch.model.row.Buffer;
+import io.anabranch.model.row.Shortcut;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Span;
 
@@ -11,40 +12,39 @@ final class Outlet {
 
   private final Sink sink;
   private final Chunk chunk = new Chunk();
-  private final Buffer written = new Buffer();
 
   Outlet(Sink sink) {
     this.sink = sink;
-  }
-
-  /** Returns the buffer to which to append a key and then its value, before {@link #end}. */
-  Buffer begin() {
-    written.truncate(chunk.bytes());
-    return written;
-  }
-
-  /** Takes the entry, whose value starts at an offset. One that is never ended is dropped. */
-  void end(int split) {
-    chunk.addWritten(split, written.length());
-    if (written.length() >= MOST_BYTES) {
-      flush();
-    }
   }
 
   void add(Span key, Span value) {
     add(key.array(), key.from(), key.length(), value.array(), value.from(), value.length());
   }
 
+  void add(byte[] key, int keyFrom, int keyLength, Buffer value) {
+    add(key, keyFrom, keyLength, value.array(), 0, value.length());
+  }
+
   void add(byte[] key, int keyFrom, int keyLength, byte[] value, int valueFrom, int valueLength) {
-    begin().put(key, keyFrom, keyLength);
-    int split = written.length();
-    written.put(value, valueFrom, valueLength);
-    end(split);
+    chunk.add(key, keyFrom, keyLength, value, valueFrom, valueLength);
+    if (chunk.bytes() >= MOST_BYTES) {
+      flush();
+    }
+  }
+
+  /** Adds what a shortcut makes of rows, from one on, and returns the first that it refuses. */
+  int add(Shortcut shortcut, Chunk rows, int from) {
+    while (true) {
+      from = chunk.add(shortcut, rows, from, MOST_BYTES);
+      if (chunk.bytes() < MOST_BYTES) {
+        return from;
+      }
+      flush();
+    }
   }
 
   void flush() {
     if (chunk.count() > 0) {
-      chunk.lieIn(written);
       sink.add(chunk);
       chunk.clear();
     }

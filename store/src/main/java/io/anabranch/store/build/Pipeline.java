@@ -1,12 +1,13 @@
 package io.anabranch.store.build;
 
-import io.anabranch.model.row.RowStep;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.model.change.Shortcuts;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.EntryEncoder;
+import io.anabranch.model.row.Shortcut;
 import io.anabranch.model.row.SlotCodec;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
@@ -21,7 +22,7 @@ import java.util.BitSet;
 
 /**
  * Compiles a build's members into sinks for one task. It is the bulk counterpart of the followers
- * that apply commits.
+ * that apply commits. Each member first offers a row to its {@link Shortcut}.
  */
 final class Pipeline {
   private static final Span DUPLICATE = Span.of(Reason.DUPLICATE);
@@ -71,12 +72,13 @@ final class Pipeline {
     return switch (member.definition()) {
       case TreeDef.Rows rows -> rows(member, rows);
       case TreeDef.Entries entries -> entries(member, entries, source);
-      case TreeDef.Rule rule -> rule(member, new RuleTest(rule, source, RowStep.Joining.GENERATED));
+      case TreeDef.Rule rule ->
+          rule(member, new RuleTest(rule, source), Shortcuts.rule(source, rule.condition()));
     };
   }
 
   private Sink rows(Build.Member member, TreeDef.Rows definition) {
-    Translator translator = new Translator(definition.mapping(), RowStep.Joining.GENERATED);
+    Translator translator = new Translator(definition.mapping());
     Outlet misfits = misfits(member);
     boolean keepsKey = Translator.keepsKey(definition.mapping());
     Outlet out =
@@ -87,37 +89,33 @@ final class Pipeline {
     Buffer row = new Buffer();
     Buffer newKey = new Buffer();
     long heapBytes = Runtime.getRuntime().maxMemory();
+    Buffer candidate = new Buffer();
     int work = workOfARow(definition);
+    Shortcut shortcut = Shortcuts.rows(definition.mapping());
     return rows -> {
       byte[] data = rows.data();
-      for (int i = 0; i < rows.count(); i++) {
+      for (int i = 0; (i = out.add(shortcut, rows, i)) < rows.count(); i++) {
         worked(work);
         int key = rows.start(i);
         int keyLength = rows.keyLength(i);
         int length = rows.start(i + 1) - key - keyLength;
-        Buffer entry = out.begin();
-        int split;
         try {
+          translator.translate(data, key + keyLength, length, row);
           if (!keepsKey) {
-            translator.translate(data, key + keyLength, length, row);
             translator.key(newKey);
-            entry.put(newKey.array(), 0, newKey.length());
-          }
-          entry.put(data, key, keyLength);
-          split = entry.length();
-          if (keepsKey) {
-            translator.append(data, rows.split(i), length, entry);
           }
         } catch (SqlException e) {
           misfits.add(rows.key(i, new Span()), Span.of(Reason.of(e)));
           continue;
         }
-        BuildMemory.requireRoomForRow(length, keepsKey ? entry.length() - split : row.length(), heapBytes);
-        if (!keepsKey) {
-          entry.putLong(keyLength, Integer.BYTES);
-          entry.put(row.array(), 0, row.length());
+        BuildMemory.requireRoomForRow(length, row.length(), heapBytes);
+        if (keepsKey) {
+          out.add(data, key, keyLength, row);
+        } else {
+          newKey.put(data, key, keyLength);
+          putLength(candidate, keyLength).put(row.array(), 0, row.length());
+          out.add(newKey.array(), 0, newKey.length(), candidate);
         }
-        out.end(split);
       }
       out.flush();
       misfits.flush();
@@ -135,36 +133,32 @@ final class Pipeline {
   }
 
   private Sink entries(Build.Member member, TreeDef.Entries definition, Layout source) {
-    EntryEncoder encoder = new EntryEncoder(source, definition.parts(), definition.predicate(), RowStep.Joining.GENERATED);
+    EntryEncoder encoder = new EntryEncoder(source, definition.parts(), definition.predicate());
     Outlet misfits = misfits(member);
     Outlet index = sortedEntries(output(member, Output.Kind.INDEX), definition, source);
     Outlet candidates = sortedEntries(output(member, Output.Kind.CANDIDATES), definition, source);
-    Outlet usual = definition.unique() ? candidates : index;
+    Buffer entry = new Buffer();
+    Buffer value = new Buffer();
     int work = workOfARow(definition);
+    Shortcut shortcut =
+        Shortcuts.entries(source, definition.parts(), definition.predicate(), definition.unique());
+    Outlet usual = definition.unique() ? candidates : index;
     return rows -> {
       byte[] data = rows.data();
-      for (int i = 0; i < rows.count(); i++) {
+      for (int i = 0; (i = usual.add(shortcut, rows, i)) < rows.count(); i++) {
         worked(work);
         int key = rows.start(i);
         int row = rows.split(i);
-        Buffer entry = usual.begin();
-        int start = entry.length();
         try {
-          if (!encoder.append(data, key, row - key, data, row, rows.start(i + 1) - row, entry)) {
+          if (!encoder.encode(data, key, row - key, data, row, rows.start(i + 1) - row, entry)) {
             continue;
           }
         } catch (SqlException e) {
           misfits.add(rows.key(i, new Span()), Span.of(Reason.of(e)));
           continue;
         }
-        int split = entry.length();
-        entry.putLong(row - key, Integer.BYTES);
-        byte[] made = entry.array();
-        if (definition.unique() && encoder.hasNull(made, start)) {
-          index.add(made, start, split - start, made, split, Integer.BYTES);
-        } else {
-          usual.end(split);
-        }
+        Outlet out = definition.unique() && !encoder.hasNull() ? candidates : index;
+        out.add(entry.array(), 0, entry.length(), putLength(value, row - key));
       }
       index.flush();
       candidates.flush();
@@ -179,12 +173,12 @@ final class Pipeline {
             : task.sorted(output));
   }
 
-  private Sink rule(Build.Member member, RuleTest test) {
+  private Sink rule(Build.Member member, RuleTest test, Shortcut shortcut) {
     Outlet misfits = misfits(member);
     Span span = new Span();
     int work = workOfARow(member.definition());
     return rows -> {
-      for (int i = 0; i < rows.count(); i++) {
+      for (int i = 0; (i = misfits.add(shortcut, rows, i)) < rows.count(); i++) {
         worked(work);
         Bytes reason = test.misfit(rows.value(i, span));
         if (reason != null) {
@@ -280,5 +274,10 @@ final class Pipeline {
 
   private Output output(Build.Member member, Output.Kind kind) {
     return new Output(build.members().indexOf(member), kind);
+  }
+
+  private static Buffer putLength(Buffer buffer, int length) {
+    buffer.clear().putLong(length, Integer.BYTES);
+    return buffer;
   }
 }

@@ -1,8 +1,8 @@
 package io.anabranch.store.rocks;
 
-import io.anabranch.model.row.Buffer;
-import io.anabranch.base.Words;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Words;
+import io.anabranch.model.row.Shortcut;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -152,18 +152,29 @@ public final class Chunk {
     count += to - from;
   }
 
-  /** Adds an entry that has been written after the last, to the array that {@link #lieIn} gives. */
-  public void addWritten(int split, int end) {
-    if (2 * count + 2 >= bounds.length) {
-      bounds = Arrays.copyOf(bounds, 3 * count + 3);
+  /**
+   * Adds what a shortcut makes of rows, from one on, until it refuses one or this chunk has a size.
+   * Returns the first row that is left.
+   */
+  public int add(Shortcut shortcut, Chunk rows, int from, int fullBytes) {
+    int row = from;
+    for (int at = bytes(); row < rows.count && at < fullBytes; row++) {
+      int key = rows.start(row);
+      int end = rows.start(row + 1);
+      int room = shortcut.room(end - key);
+      if (at + room > data.length || 2 * count + 2 >= bounds.length) {
+        grow(1, room);
+      }
+      long made = shortcut.make(rows.data, key, rows.split(row), end, data, at);
+      if (made >= 0) {
+        at = (int) made;
+        bounds[2 * count + 1] = (int) (made >> Integer.SIZE);
+        bounds[2 * ++count] = at;
+      } else if (made == Shortcut.REFUSED) {
+        break;
+      }
     }
-    bounds[2 * count + 1] = split;
-    bounds[2 * ++count] = end;
-  }
-
-  /** Takes the buffer in which the entries were written. */
-  public void lieIn(Buffer buffer) {
-    data = buffer.array();
+    return row;
   }
 
   /** Adds an entry whose bytes are yet to be written, and returns where it starts. */

@@ -1,10 +1,10 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.base.Words;
 import io.anabranch.base.Caching;
 import io.anabranch.base.DirectFile;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.QuietDisk;
+import io.anabranch.base.Words;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Span;
@@ -141,9 +141,9 @@ final class BlockFile implements AutoCloseable {
     into.length(0);
     switch (compression) {
       case Format.UNCOMPRESSED -> {
- into.reserve(size + Words.SLACK_BYTES);
- into.bytes(bytes, at, size);
-}
+        into.reserve(size + Words.SLACK_BYTES);
+        into.bytes(bytes, at, size);
+      }
       case Format.LZ4_COMPRESSED -> {
         int length = Math.toIntExact(in.at(bytes, at).varint());
         expect(length);

@@ -10,7 +10,8 @@ import io.anabranch.store.rocks.Space;
  */
 final class BlockWriter {
   /** Three lengths, a space's prefix, a tag, and room for copies by the word. */
-  private static final int MOST_FRAMING_BYTES = 3 * 5 + Space.PREFIX_BYTES + Format.TAG_BYTES + Words.SLACK_BYTES;
+  private static final int MOST_FRAMING_BYTES =
+      3 * 5 + Space.PREFIX_BYTES + Format.TAG_BYTES + Words.SLACK_BYTES;
 
   private final Encoder block = new Encoder();
   private final Encoder restarts = new Encoder();

@@ -1,8 +1,8 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
+import io.anabranch.base.QuietDisk;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Space;
@@ -196,7 +196,8 @@ public final class TableWriter implements AutoCloseable {
         .number("rocksdb.num.data.blocks", blocks)
         .number("rocksdb.num.entries", entries)
         .number(
-            "rocksdb.raw.key.size", data.keyBytes() + entries * (Space.PREFIX_BYTES + Format.TAG_BYTES))
+            "rocksdb.raw.key.size",
+            data.keyBytes() + entries * (Space.PREFIX_BYTES + Format.TAG_BYTES))
         .number("rocksdb.raw.value.size", entryBytes - data.keyBytes());
   }
 

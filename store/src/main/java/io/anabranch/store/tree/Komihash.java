@@ -10,10 +10,10 @@ import io.anabranch.base.Words;
 final class Komihash {
   static final int SLACK_BYTES = 16;
 
-  private static final long PI_1 = 0x243F6A8885A308D3L;
-  private static final long PI_5 = 0x452821E638D01377L;
-  private static final long HIGH = PI_5 + Math.unsignedMultiplyHigh(PI_1, PI_5);
-  private static final long LOW = PI_1 * PI_5 ^ HIGH;
+  /** The state before any byte. */
+  private static final long LOW = 0x01D2EE0AE40A48DCL;
+
+  private static final long HIGH = 0x4EF2E8526FEA8BC9L;
 
   private Komihash() {}
 
