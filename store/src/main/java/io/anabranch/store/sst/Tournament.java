@@ -12,8 +12,13 @@ import java.util.List;
 final class Tournament {
   private final Run[] runs;
 
-  /** The first bytes of each run's key, which decide most matches. */
+  /** How many first bytes all keys share. */
+  private final int depth;
+
+  /** The next eight bytes of each run's key, and the eight after, which decide most matches. */
   private final long[] heads;
+
+  private final long[] necks;
 
   /**
    * The loser of each match. Match m is between the winners of 2m and 2m + 1, and runs are last.
@@ -23,13 +28,15 @@ final class Tournament {
   private int winner;
   private int lastWinner = -1;
 
-  Tournament(List<? extends Versions.Source> sources) {
+  Tournament(List<? extends Versions.Source> sources, int depth) {
+    this.depth = depth;
     runs = new Run[sources.size()];
     Arrays.setAll(runs, rank -> new Run(sources.get(rank), rank));
     heads = new long[runs.length];
+    necks = new long[runs.length];
     losers = new int[runs.length];
     for (int run = 0; run < runs.length; run++) {
-      heads[run] = runs[run].moveTo(0);
+      move(run, 0);
     }
     winner = play(1);
   }
@@ -45,10 +52,18 @@ final class Tournament {
         }
         run.versions.copy(run.at, to, into);
       }
-      heads[winner] = run.moveTo(to);
+      move(winner, to);
       lastWinner = winner;
       replay();
     }
+  }
+
+  private void move(int number, int entry) {
+    Run run = runs[number];
+    run.moveTo(entry);
+    Chunk entries = run.versions.entries();
+    heads[number] = run.ended ? Long.MAX_VALUE : entries.head(run.at, depth);
+    necks[number] = run.ended ? Long.MAX_VALUE : entries.head(run.at, depth + Long.BYTES);
   }
 
   private int play(int match) {
@@ -57,7 +72,7 @@ final class Tournament {
     }
     int first = play(2 * match);
     int second = play(2 * match + 1);
-    boolean firstWins = beats(first, second);
+    boolean firstWins = beats(first, second) != 0;
     losers[match] = firstWins ? second : first;
     return firstWins ? first : second;
   }
@@ -67,24 +82,24 @@ final class Tournament {
     for (int match = (best + runs.length) >> 1; match > 0; match >>= 1) {
       int other = losers[match];
       // No branch could predict who wins, so the two change places by arithmetic.
-      int swap = (other ^ best) & (beats(other, best) ? -1 : 0);
+      int swap = (other ^ best) & -beats(other, best);
       losers[match] = other ^ swap;
       best ^= swap;
     }
     winner = best;
   }
 
-  private boolean beats(int first, int second) {
-    return heads[first] != heads[second]
-        ? heads[first] < heads[second]
-        : runs[first].beats(runs[second]);
+  /** Returns 1 or 0. */
+  private int beats(int first, int second) {
+    int order = 2 * Long.compare(heads[first], heads[second]) + Long.compare(necks[first], necks[second]);
+    return order != 0 ? order >>> 31 : runs[first].beats(runs[second]) ? 1 : 0;
   }
 
   /** Returns the winner's first entry that is not below the key of every other run. */
   private int endOfLead(Run run) {
     int second = -1;
     for (int match = (winner + runs.length) >> 1; match > 0; match >>= 1) {
-      second = second < 0 || beats(losers[match], second) ? losers[match] : second;
+      second = second < 0 || beats(losers[match], second) != 0 ? losers[match] : second;
     }
     Chunk entries = run.versions.entries();
     if (second < 0 || runs[second].ended) {
@@ -96,7 +111,7 @@ final class Tournament {
     int limit = entries.count();
     for (int step = 1; end < limit; step = Math.min(2 * step, (limit - end + 1) / 2)) {
       int entry = end + step - 1;
-      long head = entries.head(entry);
+      long head = entries.head(entry, depth);
       if (head > heads[second]
           || (head == heads[second]
               && entries.compareKeys(entry, rival.versions.entries(), rival.at) >= 0)) {
@@ -129,23 +144,20 @@ final class Tournament {
       this.source = source;
     }
 
-    /** Returns the head of the key there. */
-    long moveTo(int entry) {
+    void moveTo(int entry) {
       hidden = false;
       at = entry;
-      return at < versions.entries().count() ? versions.entries().head(at) : refill();
+      if (at == versions.entries().count()) {
+        refill();
+      }
     }
 
-    private long refill() {
+    private void refill() {
       at = 0;
       versions.clear();
-      while (versions.entries().count() == 0) {
-        if (!source.fill(versions)) {
-          ended = true;
-          return Long.MAX_VALUE;
-        }
+      while (versions.entries().count() == 0 && !ended) {
+        ended = !source.fill(versions);
       }
-      return versions.entries().head(0);
     }
 
     boolean beats(Run other) {
