@@ -15,9 +15,6 @@ final class Sorter implements Sink {
   private final Chunk held = new Chunk();
   private final Chunk sorted = new Chunk();
   private final KeyOrder order;
-  private final int[] batch = new int[64];
-  int touched;
-  static final int CACHED_BYTES = 256 << 10;
   private int limitBytes;
 
   /** Makes a sorter that reports its work as so many bytes, often enough to be paced by. */
@@ -69,19 +66,11 @@ final class Sorter implements Sink {
     held.clear();
   }
 
+  /** Sorted entries lie scattered. In a loop this short, their loads wait for memory together. */
   private void gather(int from) {
     sorted.clear();
-    for (int place = from; place < held.count() && !sorted.isFull(); place += batch.length) {
-      int count = Math.min(batch.length, held.count() - place);
-      for (int i = 0; i < count; i++) {
-        batch[i] = order.entryAt(place + i);
-      }
-      if (held.bytes() > CACHED_BYTES) {
-        touched += held.touch(batch, count);
-      }
-      for (int i = 0; i < count; i++) {
-        sorted.add(held, batch[i]);
-      }
+    for (int place = from; place < held.count() && !sorted.isFull(); place++) {
+      sorted.add(held, order.entryAt(place));
     }
   }
 }

@@ -82,11 +82,10 @@ public final class Chunk {
     return (long) WORD.get(data, offset);
   }
 
-  /** Returns a key's eight bytes from a depth, padded with zeros, as a number that sorts alike. */
-  public long head(int entry, int depth) {
-    int split = split(entry);
-    int start = Math.min(start(entry) + depth, split);
-    int halfShift = Byte.SIZE / 2 * Math.min(split - start, Long.BYTES);
+  /** Returns a key's first bytes, padded with zeros, as a number that sorts as they do. */
+  public long head(int entry) {
+    int start = start(entry);
+    int halfShift = Byte.SIZE / 2 * Math.min(split(entry) - start, Long.BYTES);
     return (word(start) & ~(-1L >>> halfShift >>> halfShift)) ^ Long.MIN_VALUE;
   }
 
@@ -116,19 +115,6 @@ public final class Chunk {
       }
     }
     return most;
-  }
-
-  public int touch(int[] entries, int count) {
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += bounds[2 * entries[i]] + bounds[2 * entries[i] + 2];
-    }
-    for (int i = 0; i < count; i++) {
-      int start = bounds[2 * entries[i]];
-      int end = bounds[2 * entries[i] + 2];
-      sum += data[start] + data[(start + end) >>> 1] + data[end];
-    }
-    return sum;
   }
 
   public void add(Span key, Span value) {

@@ -1,6 +1,5 @@
 package io.anabranch.store.sst;
 
-import java.util.Arrays;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
 import io.anabranch.model.row.KeyRange;
@@ -27,10 +26,6 @@ public final class MergeScan implements AutoCloseable {
 
   private final List<Versions.Source> sources = new ArrayList<>();
   private final Chunk chunk = new Chunk();
-
-  /** How many first bytes the bounds share, and so all keys between them. */
-  private final int sharedBytes;
-
   private @Nullable Tournament merge;
 
   /** Says what an entry of an overlay stands for. */
@@ -58,7 +53,6 @@ public final class MergeScan implements AutoCloseable {
       long sequence) {
     byte[] from = space.lowerBound(range);
     byte[] to = space.upperBound(range);
-    sharedBytes = Math.max(0, Arrays.mismatch(from, to) - Space.PREFIX_BYTES);
     List<TableFile> needed = files.stream().filter(file -> file.overlaps(space, range)).toList();
     List<List<TableFile>> runs = runs(needed, TableFile::first, TableFile::last);
     for (List<TableFile> run : runs) {
@@ -95,7 +89,7 @@ public final class MergeScan implements AutoCloseable {
       return null;
     }
     if (merge == null) {
-      merge = new Tournament(sources, sharedBytes);
+      merge = new Tournament(sources);
     }
     chunk.clear();
     merge.fill(chunk);

@@ -12,13 +12,8 @@ import java.util.List;
 final class Tournament {
   private final Run[] runs;
 
-  /** How many first bytes all keys share. */
-  private final int depth;
-
-  /** The next eight bytes of each run's key, and the eight after, which decide most matches. */
+  /** The first bytes of each run's key, which decide most matches. */
   private final long[] heads;
-
-  private final long[] necks;
 
   /**
    * The loser of each match. Match m is between the winners of 2m and 2m + 1, and runs are last.
@@ -28,15 +23,13 @@ final class Tournament {
   private int winner;
   private int lastWinner = -1;
 
-  Tournament(List<? extends Versions.Source> sources, int depth) {
-    this.depth = depth;
+  Tournament(List<? extends Versions.Source> sources) {
     runs = new Run[sources.size()];
     Arrays.setAll(runs, rank -> new Run(sources.get(rank), rank));
     heads = new long[runs.length];
-    necks = new long[runs.length];
     losers = new int[runs.length];
     for (int run = 0; run < runs.length; run++) {
-      move(run, 0);
+      heads[run] = runs[run].moveTo(0);
     }
     winner = play(1);
   }
@@ -52,18 +45,10 @@ final class Tournament {
         }
         run.versions.copy(run.at, to, into);
       }
-      move(winner, to);
+      heads[winner] = run.moveTo(to);
       lastWinner = winner;
       replay();
     }
-  }
-
-  private void move(int number, int entry) {
-    Run run = runs[number];
-    run.moveTo(entry);
-    Chunk entries = run.versions.entries();
-    heads[number] = run.ended ? Long.MAX_VALUE : entries.head(run.at, depth);
-    necks[number] = run.ended ? Long.MAX_VALUE : entries.head(run.at, depth + Long.BYTES);
   }
 
   private int play(int match) {
@@ -72,7 +57,7 @@ final class Tournament {
     }
     int first = play(2 * match);
     int second = play(2 * match + 1);
-    boolean firstWins = beats(first, second) != 0;
+    boolean firstWins = beats(first, second);
     losers[match] = firstWins ? second : first;
     return firstWins ? first : second;
   }
@@ -82,24 +67,24 @@ final class Tournament {
     for (int match = (best + runs.length) >> 1; match > 0; match >>= 1) {
       int other = losers[match];
       // No branch could predict who wins, so the two change places by arithmetic.
-      int swap = (other ^ best) & -beats(other, best);
+      int swap = (other ^ best) & (beats(other, best) ? -1 : 0);
       losers[match] = other ^ swap;
       best ^= swap;
     }
     winner = best;
   }
 
-  /** Returns 1 or 0. */
-  private int beats(int first, int second) {
-    int order = 2 * Long.compare(heads[first], heads[second]) + Long.compare(necks[first], necks[second]);
-    return order != 0 ? order >>> 31 : runs[first].beats(runs[second]) ? 1 : 0;
+  private boolean beats(int first, int second) {
+    return heads[first] != heads[second]
+        ? heads[first] < heads[second]
+        : runs[first].beats(runs[second]);
   }
 
   /** Returns the winner's first entry that is not below the key of every other run. */
   private int endOfLead(Run run) {
     int second = -1;
     for (int match = (winner + runs.length) >> 1; match > 0; match >>= 1) {
-      second = second < 0 || beats(losers[match], second) != 0 ? losers[match] : second;
+      second = second < 0 || beats(losers[match], second) ? losers[match] : second;
     }
     Chunk entries = run.versions.entries();
     if (second < 0 || runs[second].ended) {
@@ -111,7 +96,7 @@ final class Tournament {
     int limit = entries.count();
     for (int step = 1; end < limit; step = Math.min(2 * step, (limit - end + 1) / 2)) {
       int entry = end + step - 1;
-      long head = entries.head(entry, depth);
+      long head = entries.head(entry);
       if (head > heads[second]
           || (head == heads[second]
               && entries.compareKeys(entry, rival.versions.entries(), rival.at) >= 0)) {
@@ -144,20 +129,23 @@ final class Tournament {
       this.source = source;
     }
 
-    void moveTo(int entry) {
+    /** Returns the head of the key there. */
+    long moveTo(int entry) {
       hidden = false;
       at = entry;
-      if (at == versions.entries().count()) {
-        refill();
-      }
+      return at < versions.entries().count() ? versions.entries().head(at) : refill();
     }
 
-    private void refill() {
+    private long refill() {
       at = 0;
       versions.clear();
-      while (versions.entries().count() == 0 && !ended) {
-        ended = !source.fill(versions);
+      while (versions.entries().count() == 0) {
+        if (!source.fill(versions)) {
+          ended = true;
+          return Long.MAX_VALUE;
+        }
       }
+      return versions.entries().head(0);
     }
 
     boolean beats(Run other) {
