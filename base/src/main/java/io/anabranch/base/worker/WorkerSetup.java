@@ -15,6 +15,7 @@ public record WorkerSetup(Path folder, long memoryBytes, int processors, boolean
   private static final long FIXED_BYTES = 96 << 20;
 
   private static final long LEAST_HEAP_OF_A_TASK = 12 << 20;
+  private static final int MOST_COMPILERS = 2;
 
   /**
    * Returns what starts the process, so that it dies with the starting thread. Beside production's
@@ -44,10 +45,8 @@ public record WorkerSetup(Path folder, long memoryBytes, int processors, boolean
         "-Xms16m",
         "-XX:+UseSerialGC",
         "-XX:NewRatio=4",
-        "-XX:CICompilerCount=2",
-        // Code that was compiled for one table would otherwise be thrown away at the next.
-        "-XX:PerMethodTrapLimit=0",
-        "-XX:PerBytecodeTrapLimit=0",
+        // Until code is optimized, its threads fight over the counters of its profile.
+        "-XX:CICompilerCount=" + Math.clamp(processors / 2, 2, MOST_COMPILERS),
         "-XX:-UsePerfData",
         // Standard output is the pipe to the node.
         "-XX:+DisplayVMOutputToStderr",

@@ -7,6 +7,8 @@ import static io.anabranch.model.type.Type.Kind.CHAR;
 import static io.anabranch.model.type.Type.Kind.INTEGER;
 import static io.anabranch.model.type.Type.Kind.TEXT;
 
+import java.util.Locale;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import io.anabranch.base.SqlException;
@@ -134,9 +136,17 @@ final class TextFunctions {
   }
 
   static String lower(String text) {
-    return text.chars().allMatch(c -> c <= Ascii.MAX)
-        ? Ascii.toLowerCase(text)
+    return isAscii(text)
+        ? text.toLowerCase(Locale.ROOT)
         : text(text.codePoints().map(Character::toLowerCase));
+  }
+
+  private static boolean isAscii(String text) {
+    int all = 0;
+    for (int i = 0; i < text.length(); i++) {
+      all |= text.charAt(i);
+    }
+    return all <= Ascii.MAX;
   }
 
   private static String text(IntStream codePoints) {

@@ -106,7 +106,7 @@ public sealed interface Json {
 
   /** Returns an object with only that member of a stored value, if it has one with the key. */
   static Json parseOnly(String key, byte[] stored, int from, int length) {
-    Json member = JsonText.member(stored, from, length, key);
+    Json member = StoredJson.member(stored, from, length, key);
     return new Members(member == null ? Map.of() : Map.of(key, member));
   }
 

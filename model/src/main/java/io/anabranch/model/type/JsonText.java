@@ -111,30 +111,6 @@ final class JsonText {
     }
   }
 
-  /** Reads one member of a stored object. Other members are skipped, or never reached. */
-  static @Nullable Json member(byte[] stored, int from, int length, String key) {
-    try (JsonParser parser = FACTORY.createParser(stored, from, length)) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
-        return null;
-      }
-      while (parser.nextToken() != JsonToken.END_OBJECT) {
-        boolean wanted = key.equals(parser.currentName());
-        JsonToken token = parser.nextToken();
-        if (wanted) {
-          return token.isStructStart() && length > LargeJson.SMALL_CHARACTERS
-              ? ((Json.Members) LargeJson.of(new String(stored, from, length, UTF_8)))
-                  .members()
-                  .get(key)
-              : new JsonText(parser, true).read(token, 1);
-        }
-        parser.skipChildren();
-      }
-      return null;
-    } catch (IOException | NumberFormatException e) {
-      throw invalid();
-    }
-  }
-
   private Json read(@Nullable JsonToken token, int depth) throws IOException {
     checkDepth(depth);
     return switch (token) {
@@ -191,8 +167,11 @@ final class JsonText {
           "\\u0000 cannot be converted to text.",
           null);
     }
-    if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
-      throw invalid();
+    for (int at = 0, point; at < text.length(); at += Character.charCount(point)) {
+      point = text.codePointAt(at);
+      if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+        throw invalid();
+      }
     }
     return text;
   }

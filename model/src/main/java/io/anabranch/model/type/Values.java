@@ -88,10 +88,13 @@ public final class Values {
       case BOOLEAN -> bytes[from] != 0;
       case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           readLong(bytes, from, length);
-      case NUMERIC ->
-          new BigDecimal(
-              new BigInteger(bytes, from + Short.BYTES, length - Short.BYTES),
-              (int) readLong(bytes, from, Short.BYTES));
+      case NUMERIC -> {
+        int scale = (int) readLong(bytes, from, Short.BYTES);
+        int width = length - Short.BYTES;
+        yield width <= Long.BYTES
+            ? BigDecimal.valueOf(readLong(bytes, from + Short.BYTES, width), scale)
+            : new BigDecimal(new BigInteger(bytes, from + Short.BYTES, width), scale);
+      }
       case TEXT, VARCHAR, CHAR, UNKNOWN, JSON -> new String(bytes, from, length, UTF_8);
       case INET -> Inet.ofStored(bytes, from, length);
       case JSONB -> Json.parse(new String(bytes, from, length, UTF_8));
