@@ -15,7 +15,8 @@ public record WorkerSetup(Path folder, long memoryBytes, int processors, boolean
   private static final long FIXED_BYTES = 96 << 20;
 
   private static final long LEAST_HEAP_OF_A_TASK = 12 << 20;
-  private static final int MOST_COMPILERS = 2;
+  private static final int MOST_OPTIMIZERS = 4;
+  private static final long OPTIMIZER_BYTES = 32 << 20;
 
   /**
    * Returns what starts the process, so that it dies with the starting thread. Beside production's
@@ -36,7 +37,16 @@ public record WorkerSetup(Path folder, long memoryBytes, int processors, boolean
   }
 
   private long heapBytes() {
-    return memoryBytes - FIXED_BYTES;
+    return memoryBytes - FIXED_BYTES - (optimizers() - 1) * OPTIMIZER_BYTES;
+  }
+
+  /**
+   * Until code is optimized, the threads that run it fight over the counters of its profile. So
+   * more tasks need more threads of the optimizing compiler.
+   */
+  private int optimizers() {
+    return Math.clamp(
+        Math.min(processors / 4, memoryBytes / (6 * OPTIMIZER_BYTES)), 1, MOST_OPTIMIZERS);
   }
 
   List<String> javaOptions() {
@@ -45,8 +55,7 @@ public record WorkerSetup(Path folder, long memoryBytes, int processors, boolean
         "-Xms16m",
         "-XX:+UseSerialGC",
         "-XX:NewRatio=4",
-        // Until code is optimized, its threads fight over the counters of its profile.
-        "-XX:CICompilerCount=" + Math.clamp(processors / 2, 2, MOST_COMPILERS),
+        "-XX:CICompilerCount=" + (1 + optimizers()),
         "-XX:-UsePerfData",
         // Standard output is the pipe to the node.
         "-XX:+DisplayVMOutputToStderr",

@@ -7,8 +7,6 @@ import static io.anabranch.model.type.Type.Kind.CHAR;
 import static io.anabranch.model.type.Type.Kind.INTEGER;
 import static io.anabranch.model.type.Type.Kind.TEXT;
 
-import java.util.Locale;
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import io.anabranch.base.SqlException;
@@ -17,6 +15,7 @@ import io.anabranch.model.type.Texts;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,9 +40,7 @@ final class TextFunctions {
         .define("bit_length", INTEGER, TEXT)
         .as(a -> (long) Utf8.encodedLength(a.text(0)) * Byte.SIZE);
     library.define("lower", TEXT, TEXT).as(a -> lower(a.text(0)));
-    library
-        .define("upper", TEXT, TEXT)
-        .as(a -> text(a.text(0).codePoints().map(Character::toUpperCase)));
+    library.define("upper", TEXT, TEXT).as(a -> upper(a.text(0)));
     library.define("initcap", TEXT, TEXT).as(a -> capitalize(a.text(0)));
     library
         .define("reverse", TEXT, TEXT)
@@ -139,6 +136,12 @@ final class TextFunctions {
     return isAscii(text)
         ? text.toLowerCase(Locale.ROOT)
         : text(text.codePoints().map(Character::toLowerCase));
+  }
+
+  private static String upper(String text) {
+    return isAscii(text)
+        ? text.toUpperCase(Locale.ROOT)
+        : text(text.codePoints().map(Character::toUpperCase));
   }
 
   private static boolean isAscii(String text) {

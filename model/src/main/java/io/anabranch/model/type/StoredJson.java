@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a member in the bytes of a stored jsonb, which {@link JsonText} has printed. So they are
- * valid, each key is spelled in one way, and a comma or a colon is followed by one space. Setting up
- * a parser costs more than passing over a short document.
+ * valid, each key is spelled in one way, and a comma or a colon is followed by one space. Setting
+ * up a parser costs more than passing over a short document.
  */
 final class StoredJson {
   private static final int SEPARATOR_BYTES = 2;
