@@ -24,8 +24,14 @@ public final class Throttle {
   /** Short, so that compactions work in bursts of about a millisecond. */
   private static final long REFILL_MICROS = 8_000;
 
-  /** Whatever the budget says, flushes must outrun the writes that fill the buffers. */
+  /** Whatever the budget says, flushes and compactions must keep up with the writes. */
   private static final double TIMES_WRITE_RATE = 12;
+
+  /**
+   * While housekeeping is put off, only flushes must, and they go first. On a busy shard the full
+   * rate is half a processor, which no brake would reach (journal/backlog-in-a-merge.md).
+   */
+  private static final double TIMES_WRITE_RATE_WHILE_DEFERRED = 2;
 
   /**
    * And compactions must get the bytes of their backlog in this time, so it cannot grow for good.
@@ -78,11 +84,9 @@ public final class Throttle {
     if (closed) {
       return false;
     }
-    boolean deferred = budget.isDeferred(Priority.HOUSEKEEPING);
     long bytes = limiter.getTotalBytesThrough() - bytesThrough;
     bytesThrough += bytes;
-    stepRewrites(
-        budget, bytes, deferred ? 0 : databases.stream().mapToLong(Rocks::backlogBytes).sum());
+    stepRewrites(budget, bytes, databases.stream().mapToLong(Rocks::backlogBytes).sum());
     stepDeletions(budget, databases);
     return true;
   }
@@ -90,12 +94,13 @@ public final class Throttle {
   void stepRewrites(Budget budget, long bytes, long backlogBytes) {
     writeRate += WEIGHT_OF_A_STEP * (writtenInStep.getAndSet(0) * STEPS_PER_SECOND - writeRate);
     long least = (long) (writeRate * TIMES_WRITE_RATE) + backlogBytes / SECONDS_TO_CATCH_UP;
+    long leastNow = budget.isDeferred(Priority.HOUSEKEEPING) ? (long) (writeRate * TIMES_WRITE_RATE_WHILE_DEFERRED) : least;
     long hurried = hurriedInStep ? bytes : 0;
     hurriedInStep = awaitedFlushes > 0;
     weigh(bytes);
     hurriedPerSecond = Math.max(least, meter(budget, Priority.AWAITED, Cost.FLUSH, hurried));
     gentlePerSecond =
-        Math.max(least, meter(budget, Priority.HOUSEKEEPING, Cost.REWRITE, bytes - hurried));
+        Math.max(leastNow, meter(budget, Priority.HOUSEKEEPING, Cost.REWRITE, bytes - hurried));
     setRate();
   }
 
