@@ -332,6 +332,7 @@ final class Link {
           welcome.encrypt(),
           Connections.KEEP_ALIVE,
           new SilenceWatch(() -> !sent.isEmpty(), reason -> close(context, reason)));
+      endpoint.established(open, by, lane);
       channel = open;
       connecting = false;
       lastFailure = "";
