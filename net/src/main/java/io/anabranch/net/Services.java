@@ -66,11 +66,6 @@ public final class Services {
     return () -> histories.remove(group, history);
   }
 
-  /** Returns how many replicas of groups this node holds. */
-  public int replicas() {
-    return histories.size();
-  }
-
   /** Returns false for a request that is served and {@link OpenToRetired}. */
   public boolean isForMembers(Envelope request) {
     var route = handlers.get(new Key(request.group(), request.tag()));

@@ -92,17 +92,6 @@ public interface Transport {
     send(to, group, message);
   }
 
-  /**
-   * Says that the requests of gateways could only queue until another node speaks, or for so long.
-   * They may then be read later, and together. Each call replaces the last.
-   */
-  default void gatherRequests(Duration longest) {}
-
-  /** Runs a task at once, or on a network thread when that has handed on all that it has read. */
-  default void afterReads(Runnable task) {
-    task.run();
-  }
-
   /** Returns nothing if this node has no worker, or the network no sockets. */
   default Optional<WorkerRoute> workerRoute(NodeId to) {
     return Optional.empty();

@@ -51,7 +51,6 @@ final class Leadership {
   private long serial;
   private long commitAtLastTick;
   private boolean hasProcessorsToSpare;
-  private boolean shipping;
   private boolean watching;
   private boolean ended;
   private boolean peerAway = true;
@@ -143,7 +142,7 @@ final class Leadership {
   private void append(List<Entry> entries) {
     long bytes = log.gather(entries);
     pipelines.values().forEach(pipeline -> pipeline.logged(bytes));
-    shipSoon();
+    ship();
   }
 
   void readBarrier(boolean brief, CompletableFuture<Void> passed) {
@@ -151,22 +150,7 @@ final class Leadership {
     unconfirmed.add(new Barrier(serial, replica.commitIndex(), brief, passed));
     voters.forEach(Pipeline::barrierCame);
     confirmReads();
-    shipSoon();
-  }
-
-  /** The first of several requests that came together must not leave alone, for the rest to wait. */
-  private void shipSoon() {
-    if (!shipping) {
-      shipping = true;
-      replica.transport.afterReads(() -> replica.strand.execute(this::shipGathered));
-    }
-  }
-
-  private void shipGathered() {
-    shipping = false;
-    if (!ended) {
-      ship();
-    }
+    ship();
   }
 
   /** Sends what each follower's pace allows. Entries ask for the barriers before them too. */
@@ -189,20 +173,7 @@ final class Leadership {
     if (sent || !held) {
       log.write();
     }
-    gatherRequests(now);
     watchLater();
-  }
-
-  /** A request that could not be sent on yet may as well wait in its socket, for others. */
-  private void gatherRequests(long nowNanos) {
-    long least = Long.MAX_VALUE;
-    for (Pipeline voter : voters) {
-      Pace pace = paceOf(voter, nowNanos);
-      if (pace != Pace.SPARE && voter.flowing()) {
-        least = Math.min(least, voter.waitNanos(pace, nowNanos));
-      }
-    }
-    replica.transport.gatherRequests(Duration.ofNanos(least == Long.MAX_VALUE ? 0 : least));
   }
 
   Pace paceOf(Pipeline pipeline, long nowNanos) {
@@ -254,7 +225,7 @@ final class Leadership {
   void answered(NodeId peer, Consumer<Pipeline> answer) {
     answer.accept(pipeline(peer));
     advance();
-    shipSoon();
+    ship();
   }
 
   Pipeline pipeline(NodeId peer) {

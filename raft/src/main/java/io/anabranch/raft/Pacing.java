@@ -58,11 +58,6 @@ final class Pacing {
         || (pace != Pace.SPARE && entries.isEmpty() && questions.isEmpty());
   }
 
-  /** Returns for how long it allows no message, unless an answer comes. */
-  long waitNanos(Pace pace, long nowNanos) {
-    return allows(pace, nowNanos) ? 0 : nextNanos - nowNanos;
-  }
-
   void sentEntries(long lastIndex, Pace pace, long nowNanos) {
     entries.add(new Flight(lastIndex, nowNanos));
     charge(pace, nowNanos);

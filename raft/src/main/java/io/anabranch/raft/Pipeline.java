@@ -50,9 +50,6 @@ final class Pipeline {
   private int idleTicks;
   private boolean idle;
 
-  /** Whether the last message was too full to wait, so that the next is likely to be. */
-  private boolean hurried;
-
   Pipeline(Replica replica, Leadership leadership, NodeId peer, long serial) {
     // A peer that was a member before may still be answering what it was sent then.
     rewoundAtSerial = serial;
@@ -199,7 +196,6 @@ final class Pipeline {
         && heardWithin(Ticks.ALIVE)
         && isDue(unaskedBarriers, nowNanos)
         && !leadership.deaf()) {
-      hurried = unaskedBarriers >= ENOUGH_WAITING;
       Append question = nextHeartbeat();
       send(question);
       pacing.sentQuestion(question.serial(), leadership.paceOf(this, nowNanos), nowNanos);
@@ -209,11 +205,6 @@ final class Pipeline {
   private boolean isDue(long waiting, long nowNanos) {
     Pace pace = leadership.paceOf(this, nowNanos);
     return (pace != Pace.SPARE && waiting >= ENOUGH_WAITING) || pacing.allows(pace, nowNanos);
-  }
-
-  /** Returns for how long new work would only wait for its next answer. */
-  long waitNanos(Pace pace, long nowNanos) {
-    return hurried ? 0 : pacing.waitNanos(pace, nowNanos);
   }
 
   void pump(long nowNanos) {
@@ -252,7 +243,6 @@ final class Pipeline {
   private void send(List<Entry> entries, long nowNanos) {
     send(next(entries));
     if (!entries.isEmpty()) {
-      hurried = entries.size() >= ENOUGH_WAITING || backlogBytes >= FULL_BYTES;
       sent += entries.size();
       pacing.sentEntries(sent, leadership.paceOf(this, nowNanos), nowNanos);
       backlogBytes = sentAll() ? 0 : FULL_BYTES;

@@ -37,7 +37,6 @@ record Endpoint(
     Services services,
     EventLoopGroup promptThreads,
     EventLoopGroup bulkThreads,
-    Gathering gathering,
     Executor slowWork,
     Callers callers,
     Set<NodeId> fellows,
@@ -45,13 +44,6 @@ record Endpoint(
     Consumer<NodeId> onCaller) {
   EventLoopGroup threads(Lane lane) {
     return lane == Lane.BULK ? bulkThreads : promptThreads;
-  }
-
-  /** Hears of a connection that has been welcomed, on its thread. */
-  void established(Channel channel, Identity other, Lane lane) {
-    if (lane != Lane.BULK && !other.peer().kind().isGateway()) {
-      gathering.wakeFor(channel);
-    }
   }
 
   boolean believes(Identity other) {

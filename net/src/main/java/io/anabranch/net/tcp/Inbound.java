@@ -156,7 +156,6 @@ final class Inbound extends FrameHandler {
         .addListener(written -> {
           if (written.isSuccess() && channel.isActive()) {
             Connections.establish(channel, encrypt, LONGEST_IDLE, new Receipts());
-            endpoint.established(channel, identity, lane);
             endpoint.callers().add(identity.peer(), lane, channel);
           }
         });

@@ -332,7 +332,6 @@ final class Link {
           welcome.encrypt(),
           Connections.KEEP_ALIVE,
           new SilenceWatch(() -> !sent.isEmpty(), reason -> close(context, reason)));
-      endpoint.established(open, by, lane);
       channel = open;
       connecting = false;
       lastFailure = "";

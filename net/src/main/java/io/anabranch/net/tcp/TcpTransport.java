@@ -25,12 +25,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -82,9 +80,6 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
         Hashing.farmHashFingerprint64()
             .hashBytes(Wire.encode(Topology.Shape.class, topology.shape()).array())
             .asLong();
-    int promptThreads = Math.clamp(cores / 4, 1, 4);
-    var gathering = new Gathering();
-    IoHandlerFactory sockets = NioIoHandler.newFactory();
     endpoint =
         new Endpoint(
             credentials,
@@ -94,9 +89,8 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
             gate,
             encryptLoopback,
             services,
-            threads("net", promptThreads, promptThreads == 1 ? gathering.around(sockets) : sockets),
-            threads("net-bulk", Math.clamp(cores / 4, 1, 2), sockets),
-            gathering,
+            threads("net", Math.clamp(cores / 4, 1, 4)),
+            threads("net-bulk", Math.clamp(cores / 4, 1, 2)),
             task ->
                 scheduler.offload(() -> {
                   task.run();
@@ -259,25 +253,6 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   }
 
   @Override
-  public void gatherRequests(Duration longest) {
-    // Those for another shard would wait for nothing.
-    if (services.replicas() == 1) {
-      endpoint.gathering().gatherFor(longest);
-    }
-  }
-
-  @Override
-  public void afterReads(Runnable task) {
-    for (EventExecutor thread : endpoint.promptThreads()) {
-      if (thread.inEventLoop() && !thread.isShuttingDown()) {
-        thread.execute(task);
-        return;
-      }
-    }
-    task.run();
-  }
-
-  @Override
   public void close() {
     Stream.of(endpoint.promptThreads(), endpoint.bulkThreads())
         .map(threads -> threads.shutdownGracefully(0, 1, TimeUnit.SECONDS))
@@ -303,11 +278,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   }
 
   static EventLoopGroup threads(String name, int count) {
-    return threads(name, count, NioIoHandler.newFactory());
-  }
-
-  private static EventLoopGroup threads(String name, int count, IoHandlerFactory sockets) {
     return new MultiThreadIoEventLoopGroup(
-        count, new DefaultThreadFactory(name, true), Host.around(sockets));
+        count, new DefaultThreadFactory(name, true), Host.around(NioIoHandler.newFactory()));
   }
 }
