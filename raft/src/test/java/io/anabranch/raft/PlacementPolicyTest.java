@@ -9,6 +9,7 @@ import io.anabranch.raft.PlacementPolicy.Reason;
 import io.anabranch.raft.PlacementPolicy.View;
 import io.anabranch.raft.RaftMessage.Condition;
 import io.anabranch.raft.RaftMessage.Fitness;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -35,13 +36,15 @@ class PlacementPolicyTest {
       return new Condition(fitness, cold, work, 1000 * delayMillis, starved);
     }
 
-    Follower as(NodeId id) {
-      return new Follower(id, condition(), INDEX, applied);
+    Follower as(NodeId id, long match) {
+      return new Follower(id, condition(), match, applied);
     }
   }
 
   private boolean serving = true;
   private boolean onlyBuilds;
+  private long commit = INDEX;
+  private int commitsPerTick;
   private final State leader = new State();
   private final State preferred = new State();
   private final State other = new State();
@@ -68,6 +71,19 @@ class PlacementPolicyTest {
     preferred.work = 0;
     assertThat(nextMove())
         .hasValue(new Move(Reason.LATE_BUILD, PREFERRED, Ticks.LATE_BUILD_STEADY));
+  }
+
+  @Test
+  void theBusierItIsTheLongerItsBuildIsWaitedFor() {
+    onlyBuilds = true;
+    leader.work = 1;
+    List<Long> seconds = new ArrayList<>();
+    for (int rate : new int[] {900, 4_000, 100_000}) {
+      policy = new PlacementPolicy(null, false, 0);
+      commitsPerTick = rate / Ticks.SECOND;
+      seconds.add(Math.round((double) nextMove().orElseThrow().ticks() / Ticks.SECOND));
+    }
+    assertThat(seconds).containsExactly(3L, 12L, 30L);
   }
 
   @Test
@@ -166,10 +182,10 @@ class PlacementPolicyTest {
   @Test
   void equalFollowersBothStandAtOnce() {
     preferred.work = 1;
-    assertThat(policy.outranked(preferred.as(PREFERRED), view())).isTrue();
-    assertThat(policy.outranked(other.as(OTHER), view())).isFalse();
+    assertThat(policy.outranked(preferred.as(PREFERRED, commit), view())).isTrue();
+    assertThat(policy.outranked(other.as(OTHER, commit), view())).isFalse();
     other.work = 1;
-    assertThat(policy.outranked(preferred.as(PREFERRED), view())).isFalse();
+    assertThat(policy.outranked(preferred.as(PREFERRED, commit), view())).isFalse();
   }
 
   @Test
@@ -342,6 +358,7 @@ class PlacementPolicyTest {
 
   private Optional<Move> nextMove() {
     for (int ticks = 1; ticks <= FOR_EVER; ticks++) {
+      commit += commitsPerTick;
       Optional<Reason> reason = policy.tick(view());
       if (reason.isPresent()) {
         policy.asked();
@@ -359,12 +376,12 @@ class PlacementPolicyTest {
             serving,
             leader.applied,
             leader.applied,
-            INDEX,
-            INDEX,
+            commit,
+            commit,
             false,
             onlyBuilds,
             leader.canShedWork,
             1),
-        List.of(preferred.as(PREFERRED), other.as(OTHER)));
+        List.of(preferred.as(PREFERRED, commit), other.as(OTHER, commit)));
   }
 }
