@@ -58,12 +58,11 @@ public final class RaftLog {
   private final Segments segments;
   private final BallotFile ballotFile;
   private final RaftTuning tuning;
-  private final NavigableMap<Long, Entry> cache = new TreeMap<>();
+  private final LogTail cache = new LogTail();
   private Runnable onSynced = () -> {};
   private EntryTerms terms;
   private Ballot ballot;
   private List<Segments.Extent> extents;
-  private long cachedBytes;
   private long synced;
   private long unreadable;
   private long keptAfter = Long.MAX_VALUE;
@@ -206,8 +205,7 @@ public final class RaftLog {
     long before = gathering.bytes;
     for (Entry entry : entries) {
       terms.append(entry.term());
-      cache.put(terms.lastIndex(), entry);
-      cachedBytes += entry.bytes();
+      cache.add(terms.lastIndex(), entry);
       gathering.bytes += entry.bytes();
     }
     if (gathering.changes.peekLast() instanceof Append(var earlier)) {
@@ -228,7 +226,7 @@ public final class RaftLog {
       terms = new EntryTerms(previous);
       kept = 0;
     }
-    evict(cache.tailMap(kept, false));
+    cache.dropAfter(kept);
     synced = Math.min(synced, kept);
     unreadable = Math.min(unreadable, kept);
     if (writing != null) {
@@ -316,30 +314,12 @@ public final class RaftLog {
   }
 
   private void shrinkCache() {
-    while (cachedBytes > tuning.cacheBytes() && cache.firstKey() <= Math.min(synced, keptAfter)) {
-      evict(cache.headMap(cache.firstKey(), true));
-    }
-  }
-
-  private void evict(Map<Long, Entry> entries) {
-    entries.values().forEach(entry -> cachedBytes -= entry.bytes());
-    entries.clear();
+    cache.dropThrough(Math.min(synced, keptAfter), tuning.cacheBytes());
   }
 
   /** Returns a message's worth of entries, or none if the first must be {@link #read}. */
   public List<Entry> cached(long from, long through) {
-    var entries = new ArrayList<Entry>();
-    if (cache.containsKey(from)) {
-      long bytes = 0;
-      for (Entry entry : cache.subMap(from, true, through, true).values()) {
-        entries.add(entry);
-        bytes += entry.bytes();
-        if (bytes >= tuning.fragmentBytes()) {
-          break;
-        }
-      }
-    }
-    return entries;
+    return cache.read(from, through, tuning.fragmentBytes());
   }
 
   /** Reads from the disk. If it gives no entries, {@link #oldestIndex} has moved past them. */
@@ -374,7 +354,7 @@ public final class RaftLog {
   public void trimThrough(long index) {
     if (index > terms.baseIndex()) {
       terms.trimThrough(index);
-      evict(cache.headMap(index, true));
+      cache.dropThrough(index, 0);
       diskLoop.execute(() -> {
         segments.trimThrough(index);
         List<Segments.Extent> left = segments.extents();
