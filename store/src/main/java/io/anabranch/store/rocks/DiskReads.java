@@ -1,5 +1,6 @@
 package io.anabranch.store.rocks;
 
+import io.anabranch.base.ThreadDiskUse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * small part of the time. Any thread.
  */
 public final class DiskReads implements Residence {
-  /** A read from the page cache takes a fifth of this. */
+  /** A read from the page cache takes a fifth of this, unless its thread has slept. */
   private static final long SLOW_NANOS = 100_000;
 
   /** No wait for a processor is so long, and some file systems do not count their reads. */
@@ -31,9 +32,6 @@ public final class DiskReads implements Residence {
   private static final long COLD_DEBT_NANOS = PARTS * Duration.ofMillis(2).toNanos();
   private static final long HANGING_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MOST_DEBT_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final Path THREAD_IO = Path.of("/proc/thread-self/io");
-  private static final ThreadLocal<String> LAST_COUNT =
-      ThreadLocal.withInitial(() -> "read_bytes: 0");
 
   private static final class Start {
     final long nanos;
@@ -50,7 +48,7 @@ public final class DiskReads implements Residence {
   private volatile boolean cold;
 
   public DiskReads() {
-    this(System::nanoTime, DiskReads::threadUsedDisk);
+    this(System::nanoTime, new ThreadDiskUse());
   }
 
   DiskReads(LongSupplier nanos, BooleanSupplier usedDisk) {
@@ -87,20 +85,14 @@ public final class DiskReads implements Residence {
   }
 
   private void ended(long now, long took, boolean isLookup, @Nullable Runnable waited) {
-    long debt = paidOffAt.get() - now;
-    if (took <= SLOW_NANOS) {
-      if (debt > 0) {
-        paidOffAt.addAndGet(-PARTS * took);
-      }
-      return;
-    }
-    // Asking the kernel costs a tenth of such a read.
-    boolean matters = waited != null || debt < MOST_DEBT_NANOS * 9 / 10;
-    if (matters && (usedDisk.getAsBoolean() || (isLookup && took > SURELY_DISK_NANOS))) {
+    // On a busy machine most slow reads have only waited for a processor, or for its caches.
+    if (took > SLOW_NANOS && (usedDisk.getAsBoolean() || (isLookup && took > SURELY_DISK_NANOS))) {
       owe(now, took);
       if (waited != null) {
         waited.run();
       }
+    } else if (paidOffAt.get() - now > 0) {
+      paidOffAt.addAndGet(-PARTS * Math.min(took, SLOW_NANOS));
     }
   }
 
@@ -117,25 +109,5 @@ public final class DiskReads implements Residence {
   public long delayNanos() {
     long now = nanos.getAsLong();
     return underWay.stream().mapToLong(start -> now - start.nanos).max().orElse(0);
-  }
-
-  /**
-   * Returns whether this thread has read from a disk since its last call. On a busy machine most
-   * slow reads have only waited for a processor.
-   */
-  private static boolean threadUsedDisk() {
-    try {
-      String count =
-          Files.readAllLines(THREAD_IO).stream()
-              .filter(line -> line.startsWith("read_bytes"))
-              .findAny()
-              .orElseThrow();
-      boolean changed = !count.equals(LAST_COUNT.get());
-      LAST_COUNT.set(count);
-      return changed;
-    } catch (IOException _) {
-      // Only Linux counts them.
-      return true;
-    }
   }
 }

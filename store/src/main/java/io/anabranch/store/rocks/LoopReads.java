@@ -256,14 +256,10 @@ public final class LoopReads {
     var read = new Miss.Lookup(space.family(), Bytes.wrap(stored));
     countIfBrief(STEPS_OF_A_LOOKUP, read);
     if (refuses() && requireMemory(read)) {
-      try {
-        byte[] value = db.get(family, cached.get(), stored);
-        // RocksDB also gives an empty value for a key whose file is not open yet.
-        if (value == null || value.length > 0) {
-          return Rocks.found(value);
-        }
-      } catch (RocksDBException e) {
-        throw failure(e, read);
+      byte[] value = CacheProbe.get(db, family, cached.get(), read);
+      // RocksDB also gives an empty value for a key whose file is not open yet.
+      if (value == null || value.length > 0) {
+        return Rocks.found(value);
       }
     }
     return watch(read, () -> Failures.call(() -> Rocks.found(db.get(family, anywhere, stored))));
@@ -313,12 +309,8 @@ public final class LoopReads {
     if (residence.lacks(read)) {
       throw new Miss(read);
     }
-    try {
-      byte[] value = db.get(family, cached, read.key().array());
-      return value == null || value.length == 0 ? null : Bytes.wrap(value);
-    } catch (RocksDBException e) {
-      throw failure(e, read);
-    }
+    byte[] value = CacheProbe.get(db, family, cached, read);
+    return value == null || value.length == 0 ? null : Bytes.wrap(value);
   }
 
   private void note(Space space, Bytes key) {

@@ -49,6 +49,14 @@ class DiskReadsTest {
   }
 
   @Test
+  void itEndsAlsoWhereReadsFromThePageCacheAreSlow() {
+    read(1_000, MILLI, 0);
+    usedDisk = false;
+    read(300, MILLI / 5, 0);
+    assertThat(reads.isCold()).isFalse();
+  }
+
+  @Test
   void aSeekPastManyDeletedKeysIsNoSlowDisk() {
     var seek =
         new Miss.Seek(Space.SHARED_FAMILY, Bytes.EMPTY, Bytes.EMPTY, SpaceScan.Order.FORWARD);

@@ -94,6 +94,23 @@ class LoopReadsTest {
   }
 
   @Test
+  void aCachedValueIsNotReadPastANewerFileThatTheCacheLacks() {
+    fetching(lookup(1000));
+    fetching(lookup(3000));
+    try (View before = rocks.view()) {
+      var writes = new Writes(rocks);
+      writes.set(space, Keys.of(1000), valueOf(2));
+      writes.set(space, Keys.of(3000), null);
+      writes.commit();
+      rocks.families().flush();
+      assertThat(fetching(lookup(1000))).contains(valueOf(2));
+      assertThat(fetching(lookup(3000))).isEmpty();
+      assertThat(fetching(() -> Optional.ofNullable(before.get(space, Keys.of(1000)))))
+          .contains(valueOf(1000));
+    }
+  }
+
+  @Test
   void workEndsThoughNoFetchHelpsIt() {
     LoopReads.Tries tries = reads.tries();
     missOf(() -> tries.run(lookup(1000)));
@@ -206,7 +223,7 @@ class LoopReadsTest {
   }
 
   private static Bytes valueOf(long key) {
-    byte[] value = new byte[key % 100 == 50 ? 0 : 500];
+    byte[] value = new byte[key % 100 == 50 ? 0 : key % 100 == 60 ? 4094 + (int) key / 100 % 5 : 500];
     new Random(key).nextBytes(value);
     return Bytes.wrap(value);
   }
