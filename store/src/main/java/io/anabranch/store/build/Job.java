@@ -133,6 +133,7 @@ final class Job {
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();
     if (build.live()) {
+      // Catching up never rests, since writes add to its work.
       var slices = new CatchingUp(ledger, rocks.reads(), build, scheduler::nanos);
       inSlices(slices::runFrom, SHORTEST_SLICE_NANOS, _ -> await(slices.fetched()));
       new HotRows(rocks, runner, build).fetch(hotKeys, this::await);
@@ -258,12 +259,11 @@ final class Job {
 
   /**
    * A slice that had to wait for long commits may take longer itself, or a bulk load would starve
-   * it. But the wait may be behind many small commits, which each slice would make slower yet, so the brake holds here too.
+   * it.
    */
   private BooleanSupplier allowance(long queued, long shortestNanos) {
     long start = scheduler.nanos();
-    long earned = Math.min((start - queued) / 3, LONGEST_SLICE_NANOS);
-    long nanos = Math.max(shortestNanos, (long) (earned * scheduler.budget().pace()));
+    long nanos = Math.clamp((start - queued) / 3, shortestNanos, LONGEST_SLICE_NANOS);
     AtomicLong least = new AtomicLong();
     return () -> Math.max(least.addAndGet(LEAST_NANOS_PER_KEY), scheduler.nanos() - start) < nanos;
   }

@@ -1,9 +1,6 @@
 package io.anabranch.store.rocks;
 
 import io.anabranch.base.ThreadDiskUse;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -94,7 +94,10 @@ public final class Throttle {
   void stepRewrites(Budget budget, long bytes, long backlogBytes) {
     writeRate += WEIGHT_OF_A_STEP * (writtenInStep.getAndSet(0) * STEPS_PER_SECOND - writeRate);
     long least = (long) (writeRate * TIMES_WRITE_RATE) + backlogBytes / SECONDS_TO_CATCH_UP;
-    long leastNow = budget.isDeferred(Priority.HOUSEKEEPING) ? (long) (writeRate * TIMES_WRITE_RATE_WHILE_DEFERRED) : least;
+    long leastNow =
+        budget.isDeferred(Priority.HOUSEKEEPING)
+            ? (long) (writeRate * TIMES_WRITE_RATE_WHILE_DEFERRED)
+            : least;
     long hurried = hurriedInStep ? bytes : 0;
     hurriedInStep = awaitedFlushes > 0;
     weigh(bytes);

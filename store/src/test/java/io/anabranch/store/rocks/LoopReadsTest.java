@@ -223,7 +223,8 @@ class LoopReadsTest {
   }
 
   private static Bytes valueOf(long key) {
-    byte[] value = new byte[key % 100 == 50 ? 0 : key % 100 == 60 ? 4094 + (int) key / 100 % 5 : 500];
+    byte[] value =
+        new byte[key % 100 == 50 ? 0 : key % 100 == 60 ? 4094 + (int) key / 100 % 5 : 500];
     new Random(key).nextBytes(value);
     return Bytes.wrap(value);
   }
