@@ -122,6 +122,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | Entry | Decision |
 | --- | --- |
 | [head-starts](head-starts.md) | A merge is built while it is reviewed |
+| [checking-statements](checking-statements.md) | Gateways keep statements as templates that can be planned without values, and the swap asks them once |
 | [three-way-merge](three-way-merge.md) | Schemas merge by identity and by value |
 | [merges-that-compose](merges-that-compose.md) | A merge goes by the steps of an edit |
 | [swap-under-transactions](swap-under-transactions.md) | A swap translates open transactions |

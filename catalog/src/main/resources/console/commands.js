@@ -3,6 +3,7 @@
 import { post, userMap } from "./api.js";
 import { watchClosing } from "./closings.js";
 import { h } from "./dom.js";
+import { findingsTable } from "./statements.js";
 import { code, note, quiet, scrolling } from "./widgets.js";
 
 const ENDED = ["merged", "reverted", "cancelled", "refused"];
@@ -143,6 +144,13 @@ export function commands(name, merge, diff, context) {
     return button("Request merge", () => act(() => requestMerge(name)), "primary");
   }
 
+  async function allowBreaking() {
+    const question = `Ask for approval to swap ${name} although these statements will fail or go stale?`;
+    if (await confirmed(h("p", {}, question), findingsTable(merge.statements?.filter((row) => row.live)))) {
+      act(() => post(path("request"), { allow_breaking: true }));
+    }
+  }
+
   function approve() {
     if (!may("approver")) return quiet("It waits for an approver.");
     if (merge.authors.includes(me) && !may("administrator")) {
@@ -190,7 +198,10 @@ export function commands(name, merge, diff, context) {
     building: pause,
     verifying: pause,
     paused: button("Resume", () => send("resume", {}), "primary"),
-    blocked: button("Apply again", apply(merge.postpone_swap), "primary"),
+    blocked: [
+      button("Apply again", apply(merge.postpone_swap), "primary"),
+      merge.problem?.waivers?.includes("allow_breaking") && may("developer") && button("Allow breaking", allowBreaking),
+    ],
     ready: button("Swap", ask(`Swap the merge of ${name} now? This changes production's schema.`, "swap", {}), "primary"),
   };
   return [

@@ -1,6 +1,7 @@
 // Shows the three-way diff: its SQL, its conflicts, and each table and view side by side.
 
 import { h } from "./dom.js";
+import { coverageLine } from "./statements.js";
 import { card, code, note, quiet, rowCount } from "./widgets.js";
 
 const SIDES = { base: "Base", production: "Production now", branch: "Branch" };
@@ -45,6 +46,7 @@ export function diffCard(diff) {
     unchanged && quiet("A merge would change nothing in production."),
     diff.conflicts.map(conflictView),
     diff.warnings.map((warning) => note("warn", warning)),
+    !diff.statements?.length && coverageLine(diff),
     diff.own_rows.map(({ table, rows }) =>
       quiet(`What the branch wrote to ${table} stays behind: ${rowCount(rows)}.`),
     ),

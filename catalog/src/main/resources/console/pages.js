@@ -7,6 +7,7 @@ import { h } from "./dom.js";
 import { latencyPanel } from "./latency.js";
 import { mergeCard } from "./merge.js";
 import { movesCard, upgradeCard } from "./operations.js";
+import { statementsCard } from "./statements.js";
 import {
   badge,
   branchLink,
@@ -93,7 +94,7 @@ export async function branchPage(context, name) {
   ];
   return [
     h("div", { class: "row" }, h("h1", {}, name), about),
-    diff && [mergeCard(name, merge, diff, { ...context, locked: status?.locked }), diffCard(diff)],
+    diff && [statementsCard(diff), mergeCard(name, merge, diff, { ...context, locked: status?.locked }), diffCard(diff)],
     feedCard(status),
     misfits && card(`Misfits (${count(misfits.total)})`, misfitTable(misfits.misfits, misfits.total)),
   ];

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision names this diff and no other, so that an approval can name it
  * @param ownRows the rows written on the branch, which stay behind
  * @param views null from a catalog of 0.4.0
+ * @param statements what a merge would do to those that production has run; null from 0.5.0
  */
 public record Diff(
     List<Change> changes,
@@ -17,7 +18,9 @@ public record Diff(
     List<TableSides> tables,
     long revision,
     List<MergeStatus.OwnRows> ownRows,
-    @Nullable List<ViewSides> views) {
+    @Nullable List<ViewSides> views,
+    @Nullable List<Statements.Finding> statements,
+    Statements.@Nullable Coverage statementsCovered) {
   /** Starts the object of a statement that lists a migration, or ceases to. */
   public static final String HISTORY = "history in ";
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowestShard the shard that will be ready last; null if none is building or verifying
  * @param revertibleUntil the earliest end of the chance to revert it; null if there is no chance
  * @param buildingAhead whether production is building it, or has built it, before it is applied
+ * @param statements what an open merge would do to those that production has run; null from 0.5.0
  */
 public record MergeStatus(
     State state,
@@ -53,8 +54,13 @@ public record MergeStatus(
     @Nullable SlowestShard slowestShard,
     @Nullable String revertibleUntil,
     boolean buildingAhead,
-    @Nullable Closing closing) {
-  /** Starts the one warning that comes after the review. */
+    @Nullable Closing closing,
+    @Nullable List<Statements.Finding> statements,
+    Statements.@Nullable Coverage statementsCovered) {
+  /** Starts the warning that names the gateways which were silent at the swap. */
+  public static final String UNCHECKED = "Before the swap, no statements could be checked on: ";
+
+  /** Starts the warning that comes after the swap. */
   public static final String NOT_ADOPTED =
       "production is merged, but the branch could not take its schema";
 

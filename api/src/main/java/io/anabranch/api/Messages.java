@@ -1,5 +1,6 @@
 package io.anabranch.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +39,25 @@ public final class Messages {
    * Opens a merge, setting aside the checks that {@link Waiver} describes.
    *
    * @param historyTables a migration tool's own tables, if they have unusual names
+   * @param allowBreaking not sent while it is false, since an older catalog would refuse it
    */
   public record RequestMerge(
-      boolean withoutRows, boolean repeat, @Nullable List<String> historyTables) {
+      boolean withoutRows,
+      boolean repeat,
+      @Nullable List<String> historyTables,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowBreaking) {
     public static final RequestMerge CHECKED = new RequestMerge(false, false);
 
     public RequestMerge(boolean withoutRows, boolean repeat) {
       this(withoutRows, repeat, null);
+    }
+
+    public RequestMerge(boolean withoutRows, boolean repeat, @Nullable List<String> historyTables) {
+      this(withoutRows, repeat, historyTables, false);
+    }
+
+    public RequestMerge allowingBreaking() {
+      return new RequestMerge(withoutRows, repeat, historyTables, true);
     }
   }
 

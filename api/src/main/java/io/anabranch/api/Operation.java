@@ -1,5 +1,6 @@
 package io.anabranch.api;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param mergeId the merge that it reverts or finishes
  * @param slowestShard the one whose copy or build will end last, while any is under way
  * @param secondsLeft until then, unless that shard shows no progress
+ * @param statements in the first answer to a revert, what it does to those that production has run
  */
 public record Operation(
     String id,
@@ -22,7 +24,26 @@ public record Operation(
     @Nullable Problem problem,
     @Nullable Long mergeId,
     MergeStatus.@Nullable SlowestShard slowestShard,
-    @Nullable Double secondsLeft) {
+    @Nullable Double secondsLeft,
+    @Nullable List<Statements.Finding> statements,
+    Statements.@Nullable Coverage statementsCovered) {
+  public Operation with(Statements found) {
+    return new Operation(
+        id,
+        branch,
+        finished,
+        activity,
+        done,
+        total,
+        unit,
+        problem,
+        mergeId,
+        slowestShard,
+        secondsLeft,
+        found.findings(),
+        found.coverage());
+  }
+
   /** What progress counts. */
   public enum Unit {
     BYTES,

@@ -9,5 +9,8 @@ public enum Waiver {
   WITHOUT_ROWS,
   /** Merges although an earlier merge rewrote a column in the same way. */
   @WireTag(0xb7126d)
-  REPEAT
+  REPEAT,
+  /** Swaps although that breaks statements which production still runs. From version 7. */
+  @WireTag(0x71a011)
+  ALLOW_BREAKING
 }

@@ -16,6 +16,7 @@ import io.anabranch.catalog.drive.ProgressBoard;
 import io.anabranch.catalog.drive.SchemaLimit;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.drive.StalenessCheck;
+import io.anabranch.catalog.drive.Traffic;
 import io.anabranch.catalog.drive.UserPublisher;
 import io.anabranch.catalog.moves.Healer;
 import io.anabranch.catalog.moves.Layouts;
@@ -88,6 +89,7 @@ public final class Catalog implements AutoCloseable {
   private final Shards production;
   private final Shards branches;
   private final ApiService api;
+  private final Traffic traffic;
   private final Loop loop;
   private final CatalogReplica replica;
   private final CompletableFuture<RaftGroup<Done>> raft = new CompletableFuture<>();
@@ -155,11 +157,9 @@ public final class Catalog implements AutoCloseable {
         settings.members().stream().collect(Collectors.toMap(Member::id, Member::machine));
     production = new Shards(new Router(transport, scheduler, topology.production()), scheduler);
     branches = new Shards(new Router(transport, scheduler, topology.branch()), scheduler);
-    api =
-        new ApiService(
-            new Nodes(settings.members(), layout, transport, scheduler),
-            settings.adminToken(),
-            settings.savedLogs());
+    var nodes = new Nodes(settings.members(), layout, transport, scheduler);
+    traffic = new Traffic(nodes::askProductionGateways, scheduler);
+    api = new ApiService(nodes, settings.adminToken(), settings.savedLogs());
     loop = scheduler.loop("catalog");
     replica =
         new CatalogReplica(settings.folder().resolve("state"), scheduler, raft::join, this::lead);
@@ -307,7 +307,8 @@ public final class Catalog implements AutoCloseable {
             branches,
             new ProgressBoard(),
             schemaLimit,
-            branchRoom);
+            branchRoom,
+            traffic);
     var layouts = new Layouts(term, layout, transport, scheduler);
     var healer = new Healer(term, layouts, scheduler, rebuildAfter, heap);
     var staleness = new StalenessCheck(leader);

@@ -1,8 +1,11 @@
 package io.anabranch.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
+import io.anabranch.api.Json;
 import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
@@ -39,6 +42,10 @@ final class MergeCommand extends Subcommand {
               description = "Even if an earlier merge rewrote a column in the same way.")
           boolean repeat,
       @Option(
+              names = "--allow-breaking",
+              description = "Swap even if that breaks statements which production still runs.")
+          boolean allowBreaking,
+      @Option(
               names = "--history-table",
               paramLabel = "TABLE",
               description =
@@ -46,7 +53,9 @@ final class MergeCommand extends Subcommand {
           @Nullable List<String> historyTables) {
     MergeStatus merge =
         tool.client()
-            .requestMerge(branch, new Messages.RequestMerge(withoutRows, repeat, historyTables));
+            .requestMerge(
+                branch,
+                new Messages.RequestMerge(withoutRows, repeat, historyTables, allowBreaking));
     tool.print(merge, Reports::mergeRequest);
     return exitCode(merge);
   }
@@ -66,7 +75,7 @@ final class MergeCommand extends Subcommand {
   @Command(
       name = "apply",
       description =
-          "Build, verify and swap. Exits 3 if it is refused, blocked by misfit rows, or cancelled.")
+          "Build, verify and swap. Exits 3 if it is refused, blocked by misfit rows or live statements, or cancelled.")
   int apply(
       @Parameters(paramLabel = "NAME") String branch,
       @Option(names = "--no-wait", description = "Return at once.") boolean noWait,
@@ -179,7 +188,8 @@ final class MergeCommand extends Subcommand {
       System.err.println(history.strip());
     }
     String words =
-        outcome
+        StatementReports.of(operation.statements(), operation.statementsCovered())
+            + outcome
             + history
             + merges.stream()
                 .filter(merge -> merge.revertibleUntil() != null)
@@ -190,7 +200,7 @@ final class MergeCommand extends Subcommand {
     try {
       MergeStatus merge = client.mergeStatus(branch);
       if (merge.id() == entry.id()) {
-        tool.print(merge, _ -> words);
+        tool.print(withStatements(merge, operation), _ -> words);
         return;
       }
     } catch (ApiException e) {
@@ -198,7 +208,14 @@ final class MergeCommand extends Subcommand {
         throw e;
       }
     }
-    tool.print(entry, _ -> words);
+    tool.print(withStatements(entry, operation), _ -> words);
+  }
+
+  /** What a revert did to production's statements is known only as it starts. */
+  private static JsonNode withStatements(Object merge, Operation operation) {
+    ObjectNode result = (ObjectNode) Json.tree(merge);
+    return result.setAll(
+        ((ObjectNode) Json.tree(operation)).retain("statements", "statements_covered"));
   }
 
   @Command(
@@ -261,7 +278,7 @@ final class MergeCommand extends Subcommand {
     return wanted.contains(ended.state()) ? ExitCode.DONE : ExitCode.REFUSED;
   }
 
-  private MergeStatus settle(ApiClient client, String branch) {
+  static MergeStatus settle(ApiClient client, String branch) {
     try (var progress = new ProgressBar()) {
       return client.awaitMerge(branch, step -> show(step, progress));
     }

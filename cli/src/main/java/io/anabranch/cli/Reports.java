@@ -146,6 +146,7 @@ final class Reports {
 
   static String diff(Diff diff) {
     return (diff.changes().isEmpty() && diff.conflicts().isEmpty() ? "-- No changes.\n" : "")
+        + StatementReports.of(diff.statements(), diff.statementsCovered())
         + changes(diff.changes(), diff.warnings())
         + diff.ownRows().stream()
             .map(own ->
@@ -174,7 +175,8 @@ final class Reports {
                 + Words.plain(String.join(", ", estimate.scannedTables()))
                 + "\n";
     String cost = (copies + scans).isEmpty() ? "No table is copied or scanned.\n" : copies + scans;
-    return changes(merge.changes(), merge.warnings())
+    return statements(merge)
+        + changes(merge.changes(), merge.warnings())
         + "\n"
         + cost
         + "Expected time: "
@@ -204,14 +206,21 @@ final class Reports {
   static String merge(MergeStatus merge) {
     boolean underReview =
         merge.state() == MergeStatus.State.REQUESTED || merge.state() == MergeStatus.State.APPROVED;
-    return underReview
-        ? changes(merge.changes(), merge.warnings()) + rows(merge) + standing(merge)
-        : changes(
-                List.of(),
-                merge.warnings().stream()
-                    .filter(text -> text.startsWith(MergeStatus.NOT_ADOPTED))
-                    .toList())
-            + standing(merge);
+    return statements(merge)
+        + (underReview
+            ? changes(merge.changes(), merge.warnings()) + rows(merge) + standing(merge)
+            : changes(
+                    List.of(),
+                    merge.warnings().stream()
+                        .filter(text ->
+                            text.startsWith(MergeStatus.NOT_ADOPTED)
+                                || text.startsWith(MergeStatus.UNCHECKED))
+                        .toList())
+                + standing(merge));
+  }
+
+  private static String statements(MergeStatus merge) {
+    return StatementReports.of(merge.statements(), merge.statementsCovered());
   }
 
   private static String headStart(MergeStatus merge) {

@@ -4,6 +4,7 @@ import static io.anabranch.gateway.session.Settings.INITIAL;
 
 import io.anabranch.base.Scheduler;
 import io.anabranch.gateway.activity.SessionDirectory;
+import io.anabranch.gateway.check.StatementCheck;
 import io.anabranch.gateway.frontend.Listener;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MessageRoom;
@@ -106,6 +107,7 @@ public final class Gateway implements AutoCloseable {
     var counterNews = new CounterNews(transport);
     var statistics =
         new StatementStatistics(scheduler, settings.branches() ? null : settings.statementsFile());
+    var check = new StatementCheck(statistics, scheduler, shards.size());
     Supplier<Services> services =
         () -> {
           var cluster =
@@ -143,6 +145,11 @@ public final class Gateway implements AutoCloseable {
         statistics,
         List.of(
             counterNews.serve(),
+            transport.serve(
+                Topology.NODE_GROUP,
+                TrafficRequests.Check.class,
+                Set.of(NodeKind.CATALOG),
+                (_, request) -> scheduler.offload(() -> check.check(request))),
             transport.serve(
                 Topology.NODE_GROUP,
                 TrafficRequests.ListStatements.class,

@@ -38,7 +38,11 @@ final class Warnings {
               case TableChange.Altered altered ->
                   Stream.concat(
                       Streams.concat(
-                          lostValues(altered), localTimes(altered), keptShardKey(altered)),
+                          lostValues(altered),
+                          localTimes(altered),
+                          keptShardKey(altered),
+                          renames(altered),
+                          requiredColumns(altered)),
                       duplicates(
                           altered.after(),
                           index -> altered.before().findIndex(index.id()).isEmpty()));
@@ -59,6 +63,36 @@ final class Warnings {
                         "No index of table %s starts with a column of foreign key %s. Deleting a row that it references will read the whole table."
                             .formatted(after.name(), key.name()))
                 : Stream.empty());
+  }
+
+  private static Stream<String> renames(TableChange.Altered change) {
+    Table before = change.before();
+    Table after = change.after();
+    String renamed = "%s is renamed to %s. Statements that use the old name will fail.";
+    return Stream.concat(
+        before.name().equals(after.name())
+            ? Stream.empty()
+            : Stream.of(renamed.formatted("Table " + before.name(), after.name())),
+        before.visibleColumns().stream()
+            .flatMap(old ->
+                after
+                    .findColumn(old.id())
+                    .map(Column::name)
+                    .filter(name -> !name.equals(old.name()))
+                    .map(name ->
+                        renamed.formatted("Column " + before.name() + "." + old.name(), name))
+                    .stream()));
+  }
+
+  private static Stream<String> requiredColumns(TableChange.Altered change) {
+    return change.after().visibleColumns().stream()
+        .filter(column ->
+            column.notNull()
+                && column.hasNoDefault()
+                && change.before().findColumn(column.id()).isEmpty())
+        .map(column ->
+            "Column %s.%s is new, NOT NULL and without a default. Inserts that omit it will fail."
+                .formatted(change.after().name(), column.name()));
   }
 
   /** Someone who puts another column first in the key may expect the rows to move. */

@@ -229,7 +229,12 @@ class MergeCasesTest {
         .asString()
         .contains("m duplicates n");
     assertThat(merge("", "items: ALTER cents TYPE bigint; items: RENAME tag TO x").warnings())
-        .isEmpty();
+        .containsExactly(
+            "Column items.tag is renamed to x. Statements that use the old name will fail.");
+    assertThat(
+            merge("", "items: ADD a int NOT NULL DEFAULT 0, ADD b int NOT NULL USING 1").warnings())
+        .containsExactly(
+            "Column items.b is new, NOT NULL and without a default. Inserts that omit it will fail.");
   }
 
   @Test

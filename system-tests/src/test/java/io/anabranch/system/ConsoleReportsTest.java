@@ -95,6 +95,27 @@ class ConsoleReportsTest {
   }
 
   @Test
+  void aLiveStatementIsShownAsTextAndBreakingItCanBeAllowed() throws SQLException, IOException {
+    tableAndBranch("breaking", "ALTER TABLE breaking DROP n");
+    cluster.ok("merge", "request", "breaking");
+    cluster.ok("merge", "approve", "breaking");
+    browser.click("breaking");
+    cluster.execute(PRODUCTION, "SELECT n AS \"<b>bold</b>\" FROM breaking WHERE body = 'secret'");
+    assertThat(cluster.run("merge", "apply", "breaking").exitCode()).isEqualTo(3);
+    browser.see("#statements", "SELECT n AS \"<b>bold</b>\" FROM breaking WHERE body = $1");
+    browser.see("#statements", "live");
+    browser.click("Allow breaking");
+    browser.screenshot("statements");
+    browser.click("Confirm");
+    browser.see("#merge .badge", "requested");
+    browser.click("I have read the new SQL");
+    browser.click("Approve");
+    browser.click("Apply");
+    browser.click("Confirm");
+    browser.see("#merge .badge", "merged");
+  }
+
+  @Test
   void aForeignKeyCountsTheRowsThatItScanned() throws SQLException {
     tableAndBranch("nested", "ALTER TABLE nested ADD FOREIGN KEY (id) REFERENCES nested");
     cluster.merge("nested");

@@ -23,7 +23,8 @@ public record Leader(
     Shards branches,
     ProgressBoard board,
     SchemaLimit schemaLimit,
-    BranchRoom branchRoom) {
+    BranchRoom branchRoom,
+    Traffic traffic) {
   public Shards shardsOf(DatabaseId database) {
     return database.equals(DatabaseId.PRODUCTION) ? production : branches;
   }

@@ -221,7 +221,15 @@ final class MergeDriver implements SwitchDriver.Owner {
   public boolean clearToSwap(Supplier<SwitchDriver.Built> build) {
     Merge before = merge();
     SwitchDriver.Built built = build.get();
-    Merge after = timed(next(before, built));
+    Merge next = timed(next(before, built));
+    Traffic.Clearance clearance =
+        next.state() == State.SWAPPING
+            ? leader.traffic().atSwap(term.state().production().current(), visibleChange(), next)
+            : Traffic.Clearance.FREE;
+    Merge after =
+        clearance.hold() == null
+            ? next
+            : next.built(State.BLOCKED, built.report(), clearance.hold());
     // A command that came during the look at the shards may follow a fix that the look missed.
     boolean stands =
         term.decide(draft -> {
@@ -237,7 +245,17 @@ final class MergeDriver implements SwitchDriver.Owner {
                 task.user(),
                 "merge.blocked",
                 after.branchName(),
-                "misfit rows: " + built.misfitCount());
+                clearance.hold() == null
+                    ? "misfit rows: " + built.misfitCount()
+                    : "live statements");
+          }
+          if (!clearance.silent().isEmpty() && before.state() != State.SWAPPING) {
+            draft.audit(
+                task.user(),
+                "merge.unchecked",
+                after.branchName(),
+                "no answer from " + String.join(", ", clearance.silent()));
+            draft.put(after.uncheckedOn(clearance.silent()));
           }
           return true;
         });
@@ -260,6 +278,9 @@ final class MergeDriver implements SwitchDriver.Owner {
   }
 
   private static Merge next(Merge merge, SwitchDriver.Built built) {
+    if (merge.isReviewedAgain()) {
+      return merge;
+    }
     if (merge.state() != State.PAUSED && built.misfitCount() > 0) {
       // Also if it is blocked already, since other rows may block it by now.
       return merge.built(State.BLOCKED, built.report(), Refusals.blocked(merge, built));

@@ -181,9 +181,13 @@ public final class RevertPlanner {
   }
 
   private static Schema reverted(KeptMerge kept, Schema present) {
+    return visibleRevert(kept, present).applyTo(present);
+  }
+
+  /** Returns what a revert does to the schema that statements see. */
+  public static SchemaChange visibleRevert(KeptMerge kept, Schema present) {
     return StoredChanges.visible(kept.revert(Map.of(), true))
-        .withDefinitions(sparingLaterComments(kept.change().definitionsReversed(), present))
-        .applyTo(present);
+        .withDefinitions(sparingLaterComments(kept.change().definitionsReversed(), present));
   }
 
   private static SchemaChange sparingLaterComments(SchemaChange back, Schema present) {

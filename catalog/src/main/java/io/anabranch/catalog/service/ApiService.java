@@ -6,6 +6,7 @@ import com.google.common.io.CountingOutputStream;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Json;
+import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
@@ -80,7 +81,7 @@ public final class ApiService {
       routes.add(Endpoint.SCHEMA, ANYONE, (_, name, _) -> Databases.schema(term.state(), name));
       addBranches(routes, new BranchCommands(leader), new BranchReports(leader, staleness));
       addMerges(routes, new MergeCommands(leader), new MergeReports(leader));
-      addReverts(routes, new RevertCommands(leader), new BranchCommands(leader));
+      addReverts(routes, leader);
       backups =
           new BackupCommands(
               leader, new BackupDuty(leader, savedLogs), new RestoreDriver(leader, admin));
@@ -228,12 +229,17 @@ public final class ApiService {
         (caller, name, target) -> reports.status(commands.cancel(caller, name, target.id())));
   }
 
-  private static void addReverts(
-      Routes routes, RevertCommands commands, BranchCommands operations) {
+  private static void addReverts(Routes routes, Leader leader) {
+    var commands = new RevertCommands(leader);
+    var operations = new BranchCommands(leader);
     routes.add(
         Endpoint.MERGE_REVERT,
         REVIEWERS,
-        (caller, name, request) -> operations.follow(commands.revert(caller, name, request)));
+        (caller, name, request) -> {
+          CatalogState before = leader.term().state();
+          Operation revert = operations.follow(commands.revert(caller, name, request));
+          return revert.with(new MergeReports(leader).ofRevert(before, revert.mergeId()));
+        });
     routes.add(
         Endpoint.MERGE_FINISH,
         REVIEWERS,

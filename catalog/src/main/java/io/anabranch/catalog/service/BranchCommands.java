@@ -261,7 +261,9 @@ final class BranchCommands {
           null,
           mergeId,
           forecast == null ? null : forecast.slowest(),
-          forecast == null ? null : forecast.secondsLeft());
+          forecast == null ? null : forecast.secondsLeft(),
+          null,
+          null);
     }
     Task.Result result = state.results().get(id);
     if (result == null) {
@@ -277,6 +279,8 @@ final class BranchCommands {
         Operation.Unit.ROWS,
         result.failure() == null ? null : problem(result.databaseName(), result.failure()),
         mergeId,
+        null,
+        null,
         null,
         null);
   }

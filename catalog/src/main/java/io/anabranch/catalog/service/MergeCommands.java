@@ -6,6 +6,7 @@ import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.api.Waiver;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Approvals;
 import io.anabranch.catalog.drive.ImportGuard;
 import io.anabranch.catalog.drive.Leader;
@@ -27,6 +28,7 @@ import io.anabranch.merge.MergeResult;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.control.TrafficRequests;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -71,6 +73,11 @@ final class MergeCommands {
     CatalogState state = awaitAdoption(name);
     Branch branch = Guards.startedBranch(state, name);
     Optional<Merge> open = state.latestMerge(branch.id()).filter(Merge::isOpen);
+    // Before that version no statement holds a merge.
+    boolean allowBreaking = request.allowBreaking() && VersionGate.allows(TrafficRequests.VERSION);
+    if (allowBreaking && open.filter(Merge::isUnderWay).isPresent()) {
+      return caller.once(term, draft -> allowBreaking(draft, caller, branch));
+    }
     if (open.filter(merge -> merge.isUnderWay() || !isSteward(caller, branch, merge)).isPresent()) {
       return caller.once(term, _ -> open.orElseThrow().id());
     }
@@ -81,6 +88,9 @@ final class MergeCommands {
     }
     if (request.repeat()) {
       waived.add(Waiver.REPEAT);
+    }
+    if (allowBreaking) {
+      waived.add(Waiver.ALLOW_BREAKING);
     }
     Set<String> historyTables = historyTables(state, branch, request);
     open.ifPresent(merge -> historyTables.addAll(merge.review().historyTables()));
@@ -100,6 +110,33 @@ final class MergeCommands {
     } catch (Stopped refusal) {
       return open(caller, branch, merge -> merge.stopped(refusal.failure(), term.now()));
     }
+  }
+
+  /**
+   * Sends a parked merge back to its approvers. What it has built may have taken hours, and stays.
+   */
+  private static long allowBreaking(Draft draft, Caller caller, Branch branch) {
+    Merge merge = openMerge(draft.state(), branch);
+    requireSteward(caller, branch, merge, "change");
+    if (!merge.review().waived().contains(Waiver.ALLOW_BREAKING)) {
+      if (!merge.isParked() || merge.state() == State.PAUSED) {
+        throw Guards.refused(
+            "the merge of %1$s is under way; ask again once it is ready or blocked: anabranch merge wait %1$s"
+                .formatted(branch.name()));
+      }
+      Merge next =
+          merge
+              .with(
+                  merge
+                      .review()
+                      .waiving(Waiver.ALLOW_BREAKING)
+                      .after(merge.review(), caller.name()))
+              .unapproved()
+              .revised(new Act(caller.name(), draft.now()));
+      draft.put(next);
+      draft.audit(caller.name(), "merge.request", branch.name(), describe(next));
+    }
+    return merge.id();
   }
 
   /** Returns those of the tables that a request names which are not known as a tool's anyway. */
@@ -300,6 +337,14 @@ final class MergeCommands {
         });
   }
 
+  private static void requireApproved(Merge merge) {
+    if (merge.state() == State.REQUESTED) {
+      throw Guards.refused(
+          "the merge of %1$s is not approved; an approver must run: anabranch merge approve %1$s"
+              .formatted(merge.branchName()));
+    }
+  }
+
   private static void apply(Draft draft, Caller caller, Branch branch, Messages.Apply request) {
     String name = branch.name();
     boolean postponeSwap = request.postponeSwap();
@@ -312,20 +357,14 @@ final class MergeCommands {
       throw Guards.refused(
           "the merge of %s has changed since you saw it; look at it again".formatted(name));
     }
-    if (merge.state() == State.REQUESTED) {
-      throw Guards.refused(
-          "the merge of "
-              + name
-              + " is not approved; an approver must run: anabranch merge approve "
-              + name);
-    }
+    requireApproved(merge);
     if (!merge.isUnderWay()) {
       Approvals.requireCovered(draft.state(), merge, draft.state().diff(branch));
     }
     RevertCommands.keep(draft, caller, merge, request.keepSeconds());
     if (merge.isUnderWay()) {
       // To apply a ready merge without postponing it is to swap it.
-      boolean swaps = merge.state() != State.BLOCKED && !postponeSwap;
+      boolean swaps = merge.state() != State.BLOCKED && !merge.isReviewedAgain() && !postponeSwap;
       carryOn(draft, caller, merge, postponeSwap, swaps ? "merge.swap" : "merge.apply");
       return;
     }
@@ -357,7 +396,7 @@ final class MergeCommands {
     Branch branch = Guards.branch(state, name);
     state
         .latestMerge(branch.id())
-        .filter(merge -> merge.state() == State.APPROVED)
+        .filter(merge -> merge.state() == State.APPROVED && merge.isUnderReview())
         .ifPresent(merge -> {
           reviewer.requireSameHistory(state, branch, merge.review());
           Merge refreshed = merge.with(reviewer.refresh(state, branch, merge.review()));
@@ -469,7 +508,7 @@ final class MergeCommands {
     }
     Merge merge = openMerge(state, branch);
     requireSteward(caller, branch, merge, verb);
-    if (!merge.isUnderWay()) {
+    if (!merge.isUnderWay() || merge.isReviewedAgain()) {
       throw Guards.refused(
           "the merge of " + name + " has not been applied; run: anabranch merge apply " + name);
     }

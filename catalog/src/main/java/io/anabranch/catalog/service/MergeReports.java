@@ -8,6 +8,7 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Recordings;
+import io.anabranch.api.Statements;
 import io.anabranch.base.MigrationTables;
 import io.anabranch.catalog.drive.Approvals;
 import io.anabranch.catalog.drive.Forecast;
@@ -89,6 +90,8 @@ final class MergeReports {
             .orElse(Review.UNANSWERED);
     Review review =
         reviewer.withWrites(state, branch, reviewer.withHistory(state, branch, requested));
+    Statements found =
+        statements(state, diff, state.latestMerge(branch.id()).filter(Merge::isOpen).orElse(null));
     return new Diff(
         Stream.concat(MergePlanner.changesOf(diff).stream(), review.script().statements().stream())
             .toList(),
@@ -101,7 +104,35 @@ final class MergeReports {
         tables,
         Approvals.revision(branch, Approvals.scope(state, branch, diff), review),
         Objects.requireNonNullElse(review.rows(), Review.Rows.NONE).own(),
-        changedViews(sides));
+        changedViews(sides),
+        found.findings(),
+        found.coverage());
+  }
+
+  private Statements statements(CatalogState state, MergeResult diff, @Nullable Merge open) {
+    return diff.isClean()
+        ? leader.traffic().ofMerge(state.production().current(), diff.forProduction(), open)
+        : Statements.NONE;
+  }
+
+  /** Nobody who waits for a swap waits for the gateways too. */
+  private Statements statements(CatalogState state, Merge merge, boolean asked) {
+    boolean wanted = asked || merge.state() == State.REQUESTED || merge.state() == State.BLOCKED;
+    return wanted && merge.isOpen()
+        ? state
+            .diffIfAny(state.branch(merge.branch()))
+            .map(diff -> statements(state, diff, merge))
+            .orElse(Statements.NONE)
+        : Statements.NONE;
+  }
+
+  /** Returns what the revert of a merge would do, or nothing if there can be none. */
+  Statements ofRevert(CatalogState state, @Nullable Long mergeId) {
+    RevertWindow window = mergeId == null ? null : state.windows().get(mergeId);
+    Schema present = state.production().current();
+    return window != null && RevertPlanner.hasChance(window, present)
+        ? leader.traffic().ofRevert(present, RevertPlanner.visibleRevert(window.kept(), present))
+        : Statements.NONE;
   }
 
   private static List<Diff.ViewSides> changedViews(List<Schema> sides) {
@@ -168,7 +199,8 @@ final class MergeReports {
 
   MergeStatus status(long mergeId) {
     CatalogState state = term.state();
-    return view(state, recent(state, mergeId));
+    Merge merge = recent(state, mergeId);
+    return view(state, merge, merge.isUnderReview());
   }
 
   MergeStatus review(String name) {
@@ -188,7 +220,8 @@ final class MergeReports {
         merge.isUnderReview()
             ? merge.with(
                 new Reviewer(leader).refresh(state, state.branch(merge.branch()), merge.review()))
-            : merge);
+            : merge,
+        true);
   }
 
   /** Finds the merge of a command, which may be a repeat from long ago. */
@@ -276,11 +309,12 @@ final class MergeReports {
   }
 
   private MergeStatus view(CatalogState state, String name) {
-    return view(state, latest(state, name));
+    return view(state, latest(state, name), false);
   }
 
-  private MergeStatus view(CatalogState state, Merge stored) {
+  private MergeStatus view(CatalogState state, Merge stored, boolean withStatements) {
     Merge merge = current(state, stored);
+    Statements found = statements(state, merge, withStatements);
     Branch branch = state.branch(merge.branch());
     Review.Rows rows = Objects.requireNonNullElse(merge.review().rows(), Review.Rows.NONE);
     Optional<Task> headStart =
@@ -338,7 +372,9 @@ final class MergeReports {
         forecast == null ? null : forecast.slowest(),
         revertibleUntil(state, merge),
         headStart.isPresent(),
-        closing(state, merge));
+        closing(state, merge),
+        found.findings(),
+        found.coverage());
   }
 
   private MergeStatus.@Nullable Closing closing(CatalogState state, Merge merge) {

@@ -150,6 +150,15 @@ public final class Nodes {
         request);
   }
 
+  public <R> SequencedMap<NodeId, Optional<R>> askProductionGateways(
+      Predicate<NodeId> which, Request<R> request) {
+    return askEach(
+        ofKind(NodeKind.PRODUCTION_GATEWAY).stream()
+            .filter(member -> which.test(member.id()))
+            .toList(),
+        request);
+  }
+
   private <R> SequencedMap<NodeId, Optional<R>> askEach(List<Member> asked, Request<R> request) {
     List<Optional<R>> answers = ask(asked, request);
     var byNode = new LinkedHashMap<NodeId, Optional<R>>();

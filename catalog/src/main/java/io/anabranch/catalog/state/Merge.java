@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * One merge of one revision of a branch.
  *
  * <p>REQUESTED becomes APPROVED, then QUEUED when it is applied, and BUILDING once its tables are
- * free. With its shadows built it is BLOCKED by misfits or by load, READY if the swap is postponed,
- * or SWAPPING. A command takes BLOCKED and READY back to BUILDING. Until it is SWAPPING it may be
- * PAUSED. It ends as MERGED, CANCELLED or REFUSED.
+ * free. With its shadows built it is BLOCKED by misfits, live statements or load, READY if the swap
+ * is postponed, or SWAPPING. A command takes BLOCKED and READY back to BUILDING. Until it is
+ * SWAPPING it may be PAUSED. A parked one goes back to REQUESTED, and keeps its shadows, if
+ * breaking is to be allowed. It ends as MERGED, CANCELLED or REFUSED.
  *
  * @param revision of the branch's definition
  * @param scope what its request or its approval showed; null if an older version opened it, or its
@@ -191,7 +192,15 @@ public record Merge(
 
   /** Returns whether it waits for a command, and keeps its place meanwhile. */
   public boolean isParked() {
-    return state() == State.READY || state() == State.BLOCKED || state() == State.PAUSED;
+    return state() == State.READY
+        || state() == State.BLOCKED
+        || state() == State.PAUSED
+        || isReviewedAgain();
+  }
+
+  /** Returns whether it was requested again while it was parked, and has not been applied since. */
+  public boolean isReviewedAgain() {
+    return isUnderWay() && (state() == State.REQUESTED || state() == State.APPROVED);
   }
 
   /** Returns whether it is to pause, and its shards have yet to say where they stopped. */
@@ -226,6 +235,18 @@ public record Merge(
   public Merge with(Scope next) {
     return new Merge(
         id, branch, branchName, revision, proposal, signatures, standing, reviewed, next, migrated);
+  }
+
+  /** Notes the gateways whose statements were not known when it was about to swap. */
+  public Merge uncheckedOn(List<String> gateways) {
+    return with(
+        proposal.showing(
+            proposal.changes(),
+            Stream.concat(
+                    proposal.warnings().stream()
+                        .filter(warning -> !warning.startsWith(MergeStatus.UNCHECKED)),
+                    Stream.of(MergeStatus.UNCHECKED + String.join(", ", gateways) + "."))
+                .toList()));
   }
 
   public Merge builtIn(double seconds) {
@@ -266,11 +287,11 @@ public record Merge(
   }
 
   public Merge approved(Act act) {
-    return with(signatures.with(act, null)).moved(State.APPROVED, false);
+    return with(signatures.with(act, signatures.applied())).moved(State.APPROVED, false);
   }
 
   public Merge unapproved() {
-    return with(signatures.with(null, null)).moved(State.REQUESTED, false);
+    return with(signatures.with(null, signatures.applied())).moved(State.REQUESTED, false);
   }
 
   public Merge applied(Act act, boolean postponeSwap) {

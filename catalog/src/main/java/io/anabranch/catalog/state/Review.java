@@ -5,6 +5,7 @@ import io.anabranch.api.Waiver;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,6 +79,12 @@ public record Review(
         script.edits().isEmpty() ? null : script);
   }
 
+  public Review waiving(Waiver waiver) {
+    Set<Waiver> all = EnumSet.of(waiver);
+    all.addAll(waived);
+    return new Review(all, repeats, rows, waivingUsers, namedHistory, histories, carried);
+  }
+
   public HistoryScript script() {
     return carried == null ? HistoryScript.NONE : carried;
   }
@@ -132,6 +139,9 @@ public record Review(
   /** Returns a sentence for each thing that needs a waiver, or that the request set aside. */
   public List<String> warnings() {
     List<String> warnings = new ArrayList<>(repeats);
+    if (waived.contains(Waiver.ALLOW_BREAKING)) {
+      warnings.add("The request allows the merge to break statements that production still runs.");
+    }
     warnings.addAll(script().warnings());
     historyTables().stream()
         .sorted()

@@ -10,10 +10,10 @@ import io.anabranch.sql.syntax.Copy;
 import java.util.List;
 
 /** The column list of a COPY in either direction. */
-final class CopyColumns {
+public final class CopyColumns {
   private CopyColumns() {}
 
-  static List<Column> of(Table table, List<String> names) {
+  public static List<Column> of(Table table, List<String> names) {
     List<Column> columns = Defaults.columns(table, names);
     for (Column column : columns) {
       if (column.generated() != null && !names.isEmpty()) {

@@ -279,7 +279,7 @@ final class InsertPlanner {
   }
 
   private void checkWidth(int values) {
-    planning.writes().put(insert, values);
+    planning.noteWidth(insert, values);
     if (values > targets.size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,9 +68,15 @@ public final class Planner {
   /**
    * A plan that is only looked at.
    *
-   * @param writes those in the statement, each INSERT with the number of values in a row
+   * @param writes those in the statement, in their order
+   * @param widths how many values each INSERT has in a row
    */
-  public record Survey(Planned plan, Map<Write.OfTable, Integer> writes) {}
+  public record Survey(
+      Planned plan, List<Write.OfTable> writes, ToIntFunction<Write.Insert> widths) {
+    public int widthOf(Write.Insert insert) {
+      return widths.applyAsInt(insert);
+    }
+  }
 
   /** Plans a statement outside any session. */
   public static Survey survey(
@@ -83,7 +90,7 @@ public final class Planner {
             shardCount,
             declaredParameters,
             Map.of());
-    return new Survey(plan(statement, planning), planning.writes());
+    return planning.survey(plan(statement, planning));
   }
 
   private static Planned plan(Statement statement, Planning planning) {

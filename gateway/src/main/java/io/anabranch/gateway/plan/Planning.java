@@ -74,8 +74,10 @@ final class Planning implements Database {
   /** The tables that the actions of foreign keys may write because of those writes. */
   private final Set<TableId> cascadedInWith = new HashSet<>();
 
-  /** Its writes, each INSERT with the number of values in a row. */
-  private final IdentityHashMap<Write.OfTable, Integer> writes = new IdentityHashMap<>(1);
+  private final List<Write.OfTable> writes = new ArrayList<>();
+
+  /** How many values each INSERT has in a row. */
+  private final IdentityHashMap<Write.Insert, Integer> widths = new IdentityHashMap<>(1);
 
   private boolean usesTables;
   private boolean readsCatalogs;
@@ -299,13 +301,17 @@ final class Planning implements Database {
         .orElse(stepByStep);
   }
 
-  IdentityHashMap<Write.OfTable, Integer> writes() {
-    return writes;
+  Planner.Survey survey(Planned plan) {
+    return new Planner.Survey(plan, writes, insert -> widths.getOrDefault(insert, 0));
+  }
+
+  void noteWidth(Write.Insert insert, int values) {
+    widths.put(insert, values);
   }
 
   void noteWrite(Write write) {
     if (write instanceof Write.OfTable one) {
-      writes.put(one, 0);
+      writes.add(one);
     }
     returnsDeleted |= write instanceof Write.Delete delete && !delete.returning().isEmpty();
   }

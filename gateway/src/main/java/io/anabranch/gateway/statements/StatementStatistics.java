@@ -83,7 +83,7 @@ public final class StatementStatistics implements AutoCloseable {
     Shape shape = Shape.of(Template.of(sql, SchemaConstants.of(schema)), types);
     return new Meter(
         tallies.of(user, shape, scheduler.epochMillis()),
-        paths.stream().map(this::scansOf).toList());
+        paths.stream().flatMap(AccessPath::withRivals).map(this::scansOf).toList());
   }
 
   private AtomicLong scansOf(AccessPath path) {

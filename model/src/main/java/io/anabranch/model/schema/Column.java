@@ -196,6 +196,11 @@ public record Column(
         formerScale);
   }
 
+  /** Returns whether a row that names no value gets NULL. */
+  public boolean hasNoDefault() {
+    return defaultValue == null && identity == null && generated == null;
+  }
+
   /** Returns whether a row that names no value takes one from a counter or a sequence. */
   public boolean isCounted() {
     return identity != null

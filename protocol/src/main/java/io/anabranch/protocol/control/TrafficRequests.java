@@ -73,8 +73,13 @@ public final class TrafficRequests {
   public record Checked(
       List<Found> findings, long sinceMillis, long forgotten, int unplanned, int pending) {}
 
-  /** One finding for one user's statement, which last ran so long ago by the gateway's clock. */
-  public record Found(Harm harm, String reason, Counted statement, Duration age) {}
+  /**
+   * One finding for one user's statement.
+   *
+   * @param holds whether it holds a merge while the statement is still run
+   * @param age since the last run, by the gateway's clock
+   */
+  public record Found(Harm harm, boolean holds, String reason, Counted statement, Duration age) {}
 
   /** What a change does to a statement, from worst to least. */
   public enum Harm {
@@ -85,11 +90,6 @@ public final class TrafficRequests {
     @WireTag(0x71a003)
     CHANGES,
     @WireTag(0x71a004)
-    SLOWER;
-
-    /** Returns whether a statement that is still run holds a merge. */
-    public boolean holds() {
-      return this == BREAKS || this == STALE;
-    }
+    SLOWER
   }
 }

@@ -7,6 +7,7 @@ import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Probe;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,11 @@ public record AccessPath(
     FORWARD,
     BACKWARD,
     UNORDERED
+  }
+
+  /** Returns every way that a shard may take. */
+  public Stream<AccessPath> withRivals() {
+    return Stream.concat(Stream.of(this), rivals.stream());
   }
 
   public void forEachSpan(Execution execution, Consumer<KeySpan> action) {

@@ -32,14 +32,18 @@ public final class Parameters {
         SqlState.AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter $" + (index + 1));
   }
 
+  public static SqlException undetermined(int index) {
+    return new SqlException(
+        SqlState.INDETERMINATE_DATATYPE,
+        "could not determine data type of parameter $" + (index + 1));
+  }
+
   /** Returns every parameter's type, once the whole statement is bound. */
   public List<Type> types() {
     List<Type> known = new ArrayList<>();
     for (Type type : types) {
       if (type == null) {
-        throw new SqlException(
-            SqlState.INDETERMINATE_DATATYPE,
-            "could not determine data type of parameter $" + (known.size() + 1));
+        throw undetermined(known.size());
       }
       known.add(type);
     }

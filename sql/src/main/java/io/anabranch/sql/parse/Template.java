@@ -33,6 +33,17 @@ public record Template(
     return new TemplateWriter(sql, schemaConstants).write();
   }
 
+  /** Returns whether any of its words or quoted names is one of these. */
+  public boolean hasAnyName(Set<String> names) {
+    var lexer = new Lexer(plannable);
+    for (Token token = lexer.next(); token.kind() != Token.Kind.END; token = lexer.next()) {
+      if (token.isLabel() && names.contains(token.value())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean isWhole() {
     return !plannable.isEmpty();
   }

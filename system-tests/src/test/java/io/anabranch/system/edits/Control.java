@@ -120,8 +120,9 @@ public final class Control {
         "merge",
         branch,
         () -> {
-          // Random edits and writes include backfills and repeated rewrites.
-          api.requestMerge(branch, new Messages.RequestMerge(true, true));
+          // Random edits and writes include backfills, repeated rewrites, and writers in the old
+          // schema.
+          api.requestMerge(branch, new Messages.RequestMerge(true, true).allowingBreaking());
           api.approveMerge(branch, null);
           assertThat(api.applyMerge(branch, postponeSwap).waitingFor()).as(this::story).isEmpty();
         });

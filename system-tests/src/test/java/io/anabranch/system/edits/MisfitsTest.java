@@ -80,7 +80,12 @@ class MisfitsTest {
     cluster.ok("branch", "verify", name);
 
     List<String> rows = production.rows(name);
-    cluster.ok("merge", "request", name);
+    // The UPDATE that mends the row writes what a new column is filled from, and not that column.
+    if (edit.startsWith("ADD x int USING")) {
+      cluster.ok("merge", "request", name, "--allow-breaking");
+    } else {
+      cluster.ok("merge", "request", name);
+    }
     cluster.ok("merge", "approve", name);
     assertThat(cluster.run("merge", "apply", name).exitCode()).isEqualTo(3);
     assertThat(cluster.ok("merge", "status", name).get("state").asText()).isEqualTo("blocked");

@@ -16,10 +16,10 @@ import java.util.HashMap;
 import java.util.List;
 
 /** A production gateway that is added to a cluster, and the user app, who connects to it. */
-record SecondGateway(TestCluster cluster, URI url) {
+public record SecondGateway(TestCluster cluster, URI url) {
   static final String NAME = "added";
 
-  static SecondGateway addTo(TestCluster cluster) throws IOException {
+  public static SecondGateway addTo(TestCluster cluster) throws IOException {
     int first = cluster.url(PRODUCTION).getPort();
     Path file = cluster.folder().resolve("cluster.toml");
     Files.writeString(
@@ -52,7 +52,7 @@ record SecondGateway(TestCluster cluster, URI url) {
         cluster, URI.create(url.replace(":" + first + "/", ":" + (first + 92) + "/")));
   }
 
-  Connection connect() throws SQLException {
+  public Connection connect() throws SQLException {
     return TestCluster.connect(url);
   }
 
@@ -63,7 +63,7 @@ record SecondGateway(TestCluster cluster, URI url) {
         .orElseThrow();
   }
 
-  Path file() {
+  public Path file() {
     return Path.of(node().dataDir().toString(), "statements");
   }
 }

@@ -1,0 +1,237 @@
+package io.anabranch.catalog.drive;
+
+import com.google.common.base.Ascii;
+import io.anabranch.api.Statements;
+import io.anabranch.api.Statements.Finding;
+import io.anabranch.api.Waiver;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.net.NodeId;
+import io.anabranch.protocol.control.TrafficRequests;
+import io.anabranch.protocol.control.TrafficRequests.Check;
+import io.anabranch.protocol.control.TrafficRequests.Checked;
+import io.anabranch.protocol.control.TrafficRequests.Found;
+import io.anabranch.protocol.control.TrafficRequests.Harm;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks production's gateways what a change would do to their statements. Nothing of that is stored,
+ * so traffic never changes a revision. It takes one round trip, and no write waits for it.
+ */
+public final class Traffic {
+  /** Asks some of production's gateways at once, and gives up on a silent one after a moment. */
+  public interface Gateways {
+    Map<NodeId, Optional<Checked>> ask(Predicate<NodeId> which, Check request);
+  }
+
+  /**
+   * Whether a merge may swap.
+   *
+   * @param hold null if it may
+   * @param silent the gateways that were not heard
+   */
+  record Clearance(@Nullable Failure hold, List<String> silent) {
+    static final Clearance FREE = new Clearance(null, List.of());
+  }
+
+  private static final Duration LIVE = Duration.ofMinutes(1);
+
+  /** For gateways that have many statements to plan, and answer meanwhile. */
+  private static final Duration PATIENCE_OF_A_REVIEW = Duration.ofSeconds(3);
+
+  private static final Duration PATIENCE_OF_A_SWAP = Duration.ofSeconds(30);
+  private static final int MOST_LISTED = 100;
+  private static final int MOST_NAMED = 5;
+  private static final int LONGEST_NAMED = 400;
+
+  private final Gateways gateways;
+  private final Scheduler scheduler;
+
+  public Traffic(Gateways gateways, Scheduler scheduler) {
+    this.gateways = gateways;
+    this.scheduler = scheduler;
+  }
+
+  /** Returns the findings of a merge's change. Without a request, no statement is live. */
+  public Statements ofMerge(Schema production, SchemaChange change, @Nullable Merge open) {
+    return survey(
+        new Check(production, change, false, null), liveWithin(open), PATIENCE_OF_A_REVIEW);
+  }
+
+  public Statements ofRevert(Schema production, SchemaChange change) {
+    return survey(new Check(production, change, true, null), Duration.ZERO, PATIENCE_OF_A_REVIEW);
+  }
+
+  /** Looks at the live statements, just before an attempt to swap. */
+  Clearance atSwap(Schema production, SchemaChange change, Merge merge) {
+    if (merge.review().waived().contains(Waiver.ALLOW_BREAKING)) {
+      return Clearance.FREE;
+    }
+    Duration within = liveWithin(merge);
+    Statements found =
+        survey(new Check(production, change, false, within), within, PATIENCE_OF_A_SWAP);
+    List<Finding> live = found.findings().stream().filter(Finding::live).toList();
+    return new Clearance(
+        live.isEmpty() ? null : refusal(merge.branchName(), live),
+        found.coverage() == null ? List.of() : found.coverage().silent());
+  }
+
+  /** Gateways say how long ago a statement ran, so their clocks need not agree with this one. */
+  private Duration liveWithin(@Nullable Merge merge) {
+    if (merge == null) {
+      return Duration.ZERO;
+    }
+    long sinceRequest =
+        scheduler.epochMillis() - merge.signatures().requested().time().toEpochMilli();
+    return sinceRequest < 0 ? LIVE : Duration.ofMillis(Math.min(sinceRequest, LIVE.toMillis()));
+  }
+
+  private static Failure refusal(String branch, List<Finding> live) {
+    String named =
+        live.stream()
+            .limit(MOST_NAMED)
+            .map(each ->
+                "  %s\n    %s: %s (run by %s)\n"
+                    .formatted(
+                        Ascii.truncate(each.sql(), LONGEST_NAMED, "..."),
+                        Ascii.toLowerCase(each.finding().name()),
+                        each.reason(),
+                        String.join(", ", each.users())))
+            .collect(Collectors.joining());
+    return Failure.refusedUnless(
+        Set.of(Waiver.ALLOW_BREAKING),
+        """
+        the merge of %1$s is built, and would break statements that production still runs
+        %2$s%3$sDeploy code without them, and a minute after the last has run: anabranch merge apply %1$s
+        To swap all the same, have this approved, and apply it: anabranch merge request %1$s --allow-breaking\
+        """
+            .formatted(
+                branch,
+                named,
+                live.size() > MOST_NAMED
+                    ? "  and more; see: anabranch diff " + branch + "\n"
+                    : ""));
+  }
+
+  private Statements survey(Check request, Duration liveWithin, Duration patience) {
+    if (request.change().isEmpty()) {
+      return Statements.NONE;
+    }
+    long now = scheduler.epochMillis();
+    if (!VersionGate.allows(TrafficRequests.VERSION)) {
+      return new Statements(
+          List.of(),
+          new Statements.Coverage(
+              null,
+              time(now),
+              List.of(),
+              List.of(),
+              0,
+              0,
+              0,
+              "Production's statements are not checked until: anabranch upgrade finish"));
+    }
+    long end = scheduler.nanos() + patience.toNanos();
+    Map<NodeId, Optional<Checked>> answers = new LinkedHashMap<>(gateways.ask(_ -> true, request));
+    Predicate<NodeId> busy =
+        gateway ->
+            answers
+                .getOrDefault(gateway, Optional.empty())
+                .filter(each -> each.pending() > 0)
+                .isPresent();
+    while (answers.keySet().stream().anyMatch(busy) && scheduler.nanos() - end < 0) {
+      gateways
+          .ask(busy, request)
+          .forEach((gateway, answer) -> answer.ifPresent(_ -> answers.put(gateway, answer)));
+    }
+    List<Finding> findings = findings(answers, liveWithin, now);
+    int listed = Math.min(findings.size(), MOST_LISTED);
+    return new Statements(
+        findings.subList(0, listed), coverage(answers, now, findings.size() - listed));
+  }
+
+  /** Sums each finding over users and gateways, and puts the worst first. */
+  private static List<Finding> findings(
+      Map<NodeId, Optional<Checked>> answers, Duration liveWithin, long now) {
+    record Key(Harm harm, String sql) {}
+    return answers.values().stream()
+        .flatMap(Optional::stream)
+        .flatMap(answer -> answer.findings().stream())
+        .collect(Collectors.groupingBy(found -> new Key(found.harm(), found.statement().sql())))
+        .values()
+        .stream()
+        .map(same -> {
+          Found latest = Collections.min(same, Comparator.comparing(Found::age));
+          return new Finding(
+              Statements.Kind.valueOf(latest.harm().name()),
+              latest.statement().sql(),
+              same.stream().map(found -> found.statement().user()).distinct().sorted().toList(),
+              same.stream().mapToLong(found -> found.statement().totals().calls()).sum(),
+              time(now - latest.age().toMillis()),
+              latest.reason(),
+              same.stream()
+                  .anyMatch(found -> found.holds() && found.age().compareTo(liveWithin) < 0));
+        })
+        .sorted(
+            Comparator.comparing((Finding each) -> !each.live())
+                .thenComparing(Finding::finding)
+                .thenComparing(Finding::calls, Comparator.reverseOrder())
+                .thenComparing(Finding::sql))
+        .toList();
+  }
+
+  private static Statements.Coverage coverage(
+      Map<NodeId, Optional<Checked>> answers, long now, long omitted) {
+    List<Checked> given = answers.values().stream().flatMap(Optional::stream).toList();
+    Map<Boolean, List<String>> heard =
+        answers.entrySet().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    answer -> answer.getValue().isPresent(),
+                    Collectors.mapping(answer -> answer.getKey().name(), Collectors.toList())));
+    List<String> silent = heard.getOrDefault(false, List.of());
+    String since =
+        given.stream().map(Checked::sinceMillis).max(Long::compare).map(Traffic::time).orElse(null);
+    long unchecked =
+        given.stream().mapToLong(each -> (long) each.unplanned() + each.pending()).sum();
+    long forgotten = given.stream().mapToLong(Checked::forgotten).sum();
+    String summary =
+        (since == null
+                ? "No statement of production's is known."
+                : "Checked what production has run since %s, on %d of %d gateways."
+                    .formatted(since, given.size(), answers.size()))
+            + (silent.isEmpty() ? "" : " No answer from: " + String.join(", ", silent) + ".")
+            + (unchecked == 0 ? "" : " Statements that could not be checked: " + unchecked + ".")
+            + (forgotten == 0 ? "" : " Forgotten for lack of room: " + forgotten + ".")
+            + (omitted == 0 ? "" : " Further findings, not listed: " + omitted + ".");
+    return new Statements.Coverage(
+        since,
+        time(now),
+        heard.getOrDefault(true, List.of()),
+        silent,
+        unchecked,
+        forgotten,
+        omitted,
+        summary);
+  }
+
+  private static String time(long epochMillis) {
+    return Instant.ofEpochMilli(epochMillis).truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+}

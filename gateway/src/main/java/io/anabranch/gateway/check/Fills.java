@@ -1,0 +1,65 @@
+package io.anabranch.gateway.check;
+
+import io.anabranch.gateway.check.Trial.Written;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Table;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The columns that a change computes from others, which nothing does after its swap. */
+final class Fills {
+  private record Fill(Table table, Column column, Set<ColumnId> inputs) {}
+
+  private final List<Fill> all = new ArrayList<>();
+
+  Fills(SchemaChange change) {
+    for (TableChange table : change.tables()) {
+      if (table instanceof TableChange.Altered altered) {
+        Map<ColumnId, Expr> values = altered.rows().valuesById();
+        for (Column column : altered.after().visibleColumns()) {
+          Expr value = values.get(column.id());
+          if (value != null && column.generated() == null) {
+            add(altered, column, value);
+          }
+        }
+      }
+    }
+  }
+
+  private void add(TableChange.Altered change, Column column, Expr value) {
+    // A random value reads the key only to tell rows apart.
+    Set<ColumnId> inputs = new HashSet<>(Exprs.columns(Exprs.unseeded(value)));
+    for (ColumnId input : List.copyOf(inputs)) {
+      Expr generated = change.before().column(input).generated();
+      if (generated != null) {
+        inputs.addAll(Exprs.columns(generated));
+      }
+    }
+    inputs.remove(column.id());
+    if (!inputs.isEmpty()) {
+      all.add(new Fill(change.after(), column, inputs));
+    }
+  }
+
+  /** Returns a reason for each filled column that a write leaves behind its inputs. */
+  Stream<String> missedBy(Written write) {
+    return all.stream()
+        .filter(fill -> fill.table().id().equals(write.table().id()))
+        .filter(fill -> !write.given().contains(fill.column()))
+        .flatMap(fill ->
+            write.given().stream()
+                .filter(given -> fill.inputs().contains(given.id()))
+                .map(given ->
+                    "it writes %1$s.%2$s and not %1$s.%3$s, which is filled from it only until the swap"
+                        .formatted(fill.table().name(), given.name(), fill.column().name())));
+  }
+}

@@ -1,0 +1,48 @@
+# Checking production's statements
+
+## The problem
+
+A merge stopped no write in the database, and still broke the application. Tried as a user would on 0.5.0: a rename merged with no warning, and 161 live statements failed. After the guide's own `USING` example, the deployed code stored 70 dollars as 0 cents.
+Gateways see every statement, and the planner needs no session and no statistics. So planning a statement on both schemas gives an exact answer, as far as that does not depend on values.
+
+## What a gateway keeps
+
+It must be plannable, hold no value, and survive a restart.
+
+| option | verdict |
+| --- | --- |
+| The cached syntax trees | They hold the literals of whatever was not lifted, such as those of joins, and go with a restart. Not built. |
+| The slow log's shape, with `?` | It loses the types of numbers, `ORDER BY 2` and `numeric(9, 2)`, and does not parse. Not built. |
+| A sample in memory, and a shape on disk | Two mechanisms, and verdicts that change at a restart. Not built. |
+| A template in which every constant is a parameter | `GROUP BY` no longer matches its output, a partial index is never chosen, and `interval $1` does not parse. Not built. |
+| **A template with stand-ins** | Chosen. |
+
+A number becomes another of its type, and a string a parameter. Equal strings in equal places share one if the statement groups. A constant stays only if the schema has it too, in an index or as an enum's label, and even then it is never shown.
+Of any other string one bit stays: whether it is surely no number. Lists lose the items that repeat a form, or each length of an `IN` would push another statement out.
+
+The text of a shared statement is looked at once a second, and every other run adds to a few counters. A statement that is not shared is planned on every run anyway, and now lexed once more.
+
+Dropping the least recently run forgets a monthly job first, and dropping the least often run does too. So room is taken from the largest group of one user's statements that start alike.
+
+## Where it is planned
+
+On the gateways. The catalog sends the schema and the change, so a gateway whose schema is behind needs no shard. Only statements that name a changed object, or any view, are planned. Verdicts are kept by the hash of the question, so the swap's check plans only what is new since the review.
+A gateway answers after 300 ms with what it has, and is asked again. Thus a busy one is never taken for a silent one, and a silent one costs 1 s. The check is one round trip before each attempt, outside the turn of swaps, with no shard armed.
+Its message has the whole schema. That is the cost to remove if thousands of tables meet dozens of gateways.
+
+Findings are never stored in the catalog. So they cannot change a revision, and a new leader has nothing to recover. Gateways report ages, so no two clocks are compared.
+
+## What went wrong
+
+- Planning misses three failures, which are now rules: an omitted `NOT NULL` column, a sequence's name, and an `INSERT` or `COPY` without a column list. After a drop and an add, that last one succeeds with its values in other columns.
+- A random default reads the primary key in the row mapping, so every `INSERT` would have looked stale beside `gen_random_uuid()`.
+- At first a literal `NULL`, or a word for a column that becomes a number, held the swap like any other breakage. But `UPDATE t SET code = '0' WHERE code = 'none'` is how a misfit is mended, and each such repair would have held its merge for a minute.
+  Those statements are listed, and the misfits that they write do the holding. A conversion that is more than a cast makes no misfits, so there the statement holds.
+- The first rule for `slower` compared scores. Once a shard could choose among several indexes, the loss of any of them mattered, so it now compares the columns by which each way confines its rows.
+- The first count took a cursor's first `Execute` for a continuation, since such a portal can start at `Bind`.
+- Allowing breakage by cancelling and requesting again would throw away hours of building. A parked merge goes back to `requested` with its shadows instead.
+
+## The test
+
+`RandomFindingsTest` runs random statements before and after random migrations, and compares each one's findings with what it then did: an error, other columns, a filled column that is behind, or an index that its plan has lost.
+It does not draw failures that depend on a bound value, which the check cannot see.
