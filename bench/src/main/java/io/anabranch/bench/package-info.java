@@ -1,2 +1,2 @@
-/** The commands that time the product, and the demo. */
+/** The commands that time the product. */
 package io.anabranch.bench;

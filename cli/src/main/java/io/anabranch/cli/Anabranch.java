@@ -117,7 +117,7 @@ final class Anabranch implements CommandContext {
 
   @Override
   public TemporaryCluster startTemporary(int shards, int replicas, int nodes) {
-    return io.anabranch.cli.local.Temporary.start(shards, replicas, nodes);
+    return io.anabranch.cli.local.Temporary.start(shards, replicas, nodes, null);
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.Size;
 import io.anabranch.base.IoFailures;
 import io.anabranch.bench.BenchCommand;
-import io.anabranch.bench.DemoCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Method;

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** A local cluster for one run of the demo or the benchmark, which leaves nothing behind. */
 public final class Temporary implements CommandContext.TemporaryCluster {
@@ -29,12 +30,18 @@ public final class Temporary implements CommandContext.TemporaryCluster {
     file = folder.resolve(ClusterConfig.FILE_NAME);
   }
 
-  public static Temporary start(int shards, int replicas, int nodes) {
+  /** Without a port it finds some that are free. */
+  public static Temporary start(int shards, int replicas, int nodes, @Nullable Integer port) {
     try {
       var cluster =
           new Temporary(Files.createTempDirectory(CommandContext.scratchFolder(), "anabranch-"));
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
-      cluster.launch(cluster.onFreePorts(shards, replicas, nodes)).awaitAll();
+      cluster
+          .launch(
+              port == null
+                  ? cluster.onFreePorts(shards, replicas, nodes)
+                  : new Shape(shards, replicas, nodes, port, null, null, null))
+          .awaitAll();
       return cluster;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -29,8 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  * In a migration session an UPDATE is an edit, and no other write of the application's rows runs.
  */
 class MigrationSessionsTest {
-/** An UPDATE that mends a misfit writes what a column is filled from, and not that column. */
-private static final Messages.RequestMerge MENDING_AN_INPUT = Messages.RequestMerge.CHECKED.allowingBreaking();
+  /** An UPDATE that mends a misfit writes what a column is filled from, and not that column. */
+  private static final Messages.RequestMerge MENDING_AN_INPUT =
+      Messages.RequestMerge.CHECKED.allowingBreaking();
 
   @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
   private static final AtomicInteger tests = new AtomicInteger();
@@ -233,7 +234,8 @@ private static final Messages.RequestMerge MENDING_AN_INPUT = Messages.RequestMe
     }
     migrate(name, drop + "; ALTER TABLE @ ALTER up SET NOT NULL;" + add);
     onProduction("UPDATE @ SET n = 9 WHERE id = 1");
-    assertThat(apply(name, MENDING_AN_INPUT)).isEqualTo(MergeStatus.State.BLOCKED); onProduction("UPDATE @ SET n = 1 WHERE id = 1");
+    assertThat(apply(name, MENDING_AN_INPUT)).isEqualTo(MergeStatus.State.BLOCKED);
+    onProduction("UPDATE @ SET n = 1 WHERE id = 1");
     api.applyMerge(name, false);
     api.awaitMerge(name, _ -> {});
     api.waitForBranch(name);
@@ -326,7 +328,8 @@ private static final Messages.RequestMerge MENDING_AN_INPUT = Messages.RequestMe
         .hasMessageContaining("violates foreign key");
     migrate(name, "UPDATE @ SET parent = 'c' || n");
     onProduction("UPDATE @ SET n = 9 WHERE id = 1");
-    assertThat(apply(name, MENDING_AN_INPUT)).isEqualTo(MergeStatus.State.BLOCKED); onProduction("UPDATE @ SET n = 2 WHERE id = 1");
+    assertThat(apply(name, MENDING_AN_INPUT)).isEqualTo(MergeStatus.State.BLOCKED);
+    onProduction("UPDATE @ SET n = 2 WHERE id = 1");
     api.applyMerge(name, false);
     api.awaitMerge(name, _ -> {});
     assertThat(rows(PRODUCTION, "parent")).containsExactly("c2", "c2", "c3");
@@ -511,9 +514,12 @@ private static final Messages.RequestMerge MENDING_AN_INPUT = Messages.RequestMe
     assertThat(apply(branch)).isEqualTo(MergeStatus.State.MERGED);
   }
 
-  private static MergeStatus.State apply(String branch) { return apply(branch, Messages.RequestMerge.CHECKED); }
+  private static MergeStatus.State apply(String branch) {
+    return apply(branch, Messages.RequestMerge.CHECKED);
+  }
 
-private static MergeStatus.State apply(String branch, Messages.RequestMerge request) { api.requestMerge(branch, request);
+  private static MergeStatus.State apply(String branch, Messages.RequestMerge request) {
+    api.requestMerge(branch, request);
     api.approveMerge(branch, null);
     api.applyMerge(branch, false);
     return api.awaitMerge(branch, _ -> {}).state();
