@@ -167,6 +167,8 @@ class ValuesSurviveTest {
   void aBackfillFollowsProductionUntilTheSwap() throws SQLException {
     begin("CREATE TABLE @ (id int PRIMARY KEY, v int)", "INSERT INTO @ VALUES (1, 1)");
     run(name, "ALTER TABLE @ ADD twice int NOT NULL DEFAULT -1 USING v * 2");
+    // What a write of v alone does before the swap and after it is the point.
+    cluster.ok("merge", "request", name, "--allow-breaking");
     build(name);
     run(PRODUCTION, "UPDATE @ SET v = 4");
     cluster.ok("merge", "swap", name);
