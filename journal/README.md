@@ -19,6 +19,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [builder](builder.md) | A table is built as of the build's start |
 | [sst-files-in-java](sst-files-in-java.md) | The builder reads and writes table files itself |
 | [building-in-chunks](building-in-chunks.md) | The builder works on chunks of rows |
+| [generated-builds](generated-builds.md) | Generated code makes a build's ordinary rows and entries |
 | [direct-builds](direct-builds.md) | Large builds go past the page cache, and a leader leaves them to its followers |
 | [kept-indexes](kept-indexes.md) | A merge keeps the indexes that it does not touch |
 | [in-place](in-place.md) | A merge that changes no stored byte copies no row |
