@@ -144,6 +144,8 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [applications-accepted](applications-accepted.md) | Rails, TPC-C, public schemas and prepared joins, checked independently |
 | [arrays](arrays.md) | Arrays are types, and the catalogs' types are aliases |
 | [linked-reads](linked-reads.md) | A join within one shard key is one request, whose rows the gateway pairs |
+| [racing-indexes](racing-indexes.md) | A shard lets other indexes race the planned one, once that proves long |
+| [brief-reads](brief-reads.md) | A scan of a few dozen cached rows runs on the loop |
 | [scans-from-files](scans-from-files.md) | Long scans read the files, under the entries still in memory |
 | [catalog-queries](catalog-queries.md) | Catalog queries are planned, not recognized |
 | [ddl-in-transactions](ddl-in-transactions.md) | DDL and rows in one transaction |
