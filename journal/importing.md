@@ -55,3 +55,17 @@ So updates are upserts under a savepoint, and fall back to the first plan when a
 - `TRUNCATE` hides rows from older snapshots. Each part of a copy checks the table's file afterwards, and the table waits for the next round if it has changed.
 - The driver by itself confirms positions of keep-alives. Production, after a restart, would then be behind its slot, which is also how a restore is told. So only committed positions are confirmed, and an idle import commits one a second.
 - PostgreSQL 18 refuses updates of a table with a generated column and a full replica identity, unless the publication includes such columns.
+
+## Speed, and what binds
+
+The aims were 500,000 rows a second copied, and twice the changes a second of PostgreSQL's subscriber. Both are missed: [the figures](../docs/import.md#speed) are 0.7 to 0.8 of PostgreSQL's.
+With 4 million rows the copy made 333,000 to 347,000 a second, beside 346,000 to 375,000. Those three runs were cut off before their changes.
+
+| processor seconds | each of 3 shard nodes | the gateway | the command, with its start | wall |
+| --- | --- | --- | --- | --- |
+| copying 2 million rows | 20 to 24 | 13 to 14 | 9 to 11 | 6.4 to 7.5 |
+| applying 320,000 changes | 3 to 4 | 5 to 6 | 8 to 9 | 5.9 to 6.5 |
+
+- The copy is mostly `COPY`'s own cost, about 11 microseconds a row on each replica and 7 on the gateway, in processes that are still compiling. It kept 13 of the 32 cores busy. Other counts than 12 copiers and chunks of 512 KB were not timed.
+- Changes wait for one connection: the gateway's processor time is nearly the whole wall time, and the shards' half of it. No profile was taken, but the upserts are text that it must parse and plan anew each time.
+  A transaction cannot span connections, and batches that commit side by side would show moments that the source never had. The next thing to try is a `COPY` that replaces rows.
