@@ -1,5 +1,6 @@
 package io.anabranch.protocol;
 
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
@@ -181,19 +182,28 @@ public record SwitchPlan(
    *     Replicas must agree on that, also where one replays a plan of a release that knew none.
    * @param strict true from version 6: a table whose rows may grow by too much is copied, so that
    *     those are listed as misfits, and a reset remembers every table whose rows it takes
+   * @param computes true from version 7: a table that is cheap to compute on each read is not
+   *     copied, and copies that differ only in their columns' ids are shared
    */
   public record Anchor(
       long productionVersion,
       SchemaChange edits,
       @Nullable Boolean shortcuts,
-      @Nullable Boolean strict) {
+      @Nullable Boolean strict,
+      @Nullable Boolean computes) {
     /** For the catalog, which plans each switch once for all replicas. */
     public Anchor(long productionVersion, SchemaChange edits) {
-      this(productionVersion, edits, true, true);
+      this(productionVersion, edits, true, true, VersionGate.allows(7) ? true : null);
     }
 
-    public Anchor(long productionVersion, SchemaChange edits, @Nullable Boolean shortcuts) {
-      this(productionVersion, edits, shortcuts, null);
+    /** Returns the anchor of a branch without edits, for a shard that is applying its log. */
+    public static Anchor unedited(
+        long productionVersion, @Nullable Boolean shortcuts, @Nullable Boolean computes) {
+      return new Anchor(productionVersion, SchemaChange.NONE, shortcuts, null, computes);
+    }
+
+    public boolean computesOnRead() {
+      return Boolean.TRUE.equals(computes);
     }
 
     /** Returns whether rows must not be translated by a mapping as they are read. */

@@ -96,6 +96,11 @@ public record BaseTable(
         && mapping.equals(other.mapping);
   }
 
+  /** Returns whether it reads a copy, and not production's own rows. */
+  boolean storesRows() {
+    return !placement.rows().equals(sourceRows);
+  }
+
   boolean hasIndex(IndexId index) {
     return placement.indexes().containsKey(index);
   }

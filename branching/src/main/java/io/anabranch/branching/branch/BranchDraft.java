@@ -1,5 +1,8 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.change.RowMapping;
+import java.util.function.BiFunction;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.anabranch.branching.legacy.OldRules;
@@ -77,10 +80,9 @@ public final class BranchDraft {
   /**
    * Returns a branch with the mirror's schema and no edits. It needs no tree to be built.
    *
-   * @param shortcuts as in {@link SwitchPlan.Anchor}
+   * @param anchor one without edits, at the mirror's version
    */
-  public static Branch unedited(ChangeContext context, Tables mirror, @Nullable Boolean shortcuts) {
-    var anchor = new SwitchPlan.Anchor(mirror.schema().version(), SchemaChange.NONE, shortcuts);
+  public static Branch unedited(ChangeContext context, Tables mirror, SwitchPlan.Anchor anchor) {
     Schema schema = Hidden.strip(mirror.schema());
 
     Base base =
@@ -133,7 +135,7 @@ public final class BranchDraft {
     keepsRows = true;
     begin(
         SchemaChange.NONE,
-        new SwitchPlan.Anchor(earlier.version(), SchemaChange.NONE, anchor.shortcuts()),
+        SwitchPlan.Anchor.unedited(earlier.version(), anchor.shortcuts(), anchor.computes()),
         Overlay.create(context.draft(), earlier),
         null);
   }
@@ -333,18 +335,55 @@ public final class BranchDraft {
     Map<TableId, BaseTable> tables = new HashMap<>(planned.tables());
     for (TableChange table : change.tables()) {
       BaseTable wanted = tables.get(table.id());
-      if (wanted != null && !context.complete().containsAll(wanted.placement().trees())) {
+      if (wanted != null
+          && (!context.complete().containsAll(wanted.placement().trees())
+              || hasMerged(base.tables().get(table.id()), table))) {
         Optional<BaseTable> carried =
             table instanceof TableChange.Altered altered
                 ? carry(base.tables().get(table.id()), change, altered, shadows, mirror)
                 : Optional.empty();
-        if (carried.isEmpty()) {
+        if (carried.isEmpty() && !context.complete().containsAll(wanted.placement().trees())) {
           return Optional.empty();
         }
-        tables.put(table.id(), carried.get());
+        tables.put(table.id(), carried.orElse(wanted));
       }
     }
     return Optional.of(new Base(planned.productionVersion(), tables));
+  }
+
+  /** Returns whether production's rows have become just what a table computed. */
+  private boolean hasMerged(@Nullable BaseTable present, TableChange change) {
+    return anchor.computesOnRead()
+        && present != null
+        && !present.storesRows()
+        && change instanceof TableChange.Altered altered
+        && present.mapping().equals(altered.rows());
+  }
+
+  /** Plans a table that stores no rows over production's new ones, in the trees that it has. */
+  private Optional<BaseTable> succeed(
+      BaseTable present, SchemaChange swap, TableChange.Altered change, TreeId newRoot) {
+    Table table = overlay.rows().schema().table(change.id());
+    BiFunction<RowMapping, Set<ColumnId>, Optional<BaseTable>> by =
+        (mapping, lost) -> {
+          BaseTable wanted =
+              context.livePlanner(keepsRows).built(anchor, change.after(), newRoot, table, mapping);
+          return new Succession(context, table, present, wanted, lost).carry();
+        };
+    if (!anchor.computesOnRead() || present.storesRows() || !change.rows().keepsKey()) {
+      return Optional.empty();
+    }
+    if (hasMerged(present, change)) {
+      return by.apply(RowMapping.identity(change.after().layout()), Set.of());
+    }
+    return context
+        .rules()
+        .inverse(swap, change)
+        .filter(_ -> !swap.isUndoneByGuessing(change))
+        .flatMap(back ->
+            new WayBack(back.rows(), anchor)
+                .then(present.mapping())
+                .flatMap(mapping -> by.apply(mapping, back.lost())));
   }
 
   private Optional<BaseTable> carry(
@@ -358,7 +397,14 @@ public final class BranchDraft {
       return Optional.empty();
     }
     Placement production = mirror.placement(change.id());
+    Optional<BaseTable> successor = succeed(present, swap, change, production.rows());
+    if (successor.isPresent()) {
+      return successor;
+    }
     Optional<BaseTable> built = Optional.ofNullable(withAllTrees(present, shadows));
+    if (context.claims().anyTaken(built.orElse(present).placement().trees())) {
+      return Optional.empty();
+    }
     Optional<BaseTable> inPlace =
         production.rows().equals(present.sourceRows()) && !change.rows().isIdentity()
             ? Repointing.inPlace(
@@ -450,7 +496,7 @@ public final class BranchDraft {
         overlay.rows().schema(),
         (table, present) ->
             present.building(interim ->
-                isOutdatedBy(change, table, interim) ? null : planner.built(table, interim)));
+                isOutdatedBy(change, table, interim) ? null : planner.built(anchor, table, interim)));
   }
 
   private Base withoutTargets(Base base) {

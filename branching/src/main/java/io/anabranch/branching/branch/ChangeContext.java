@@ -24,7 +24,7 @@ import java.util.Set;
  * @param complete the trees that follow the mirror and were in use before the command
  */
 public record ChangeContext(
-    Batch batch, Store store, ForestDraft draft, History history, Set<TreeId> complete) {
+    Batch batch, Store store, ForestDraft draft, History history, Set<TreeId> complete, Claims claims) {
   /** Plans a base over production's tables and some pins, keeping some of an earlier base. */
   Optional<Base> plan(
       TablePlanner planner,
@@ -52,11 +52,8 @@ public record ChangeContext(
               if (planned == null) {
                 Table source = pin == null ? production.schema().table(id) : pin.source();
                 TreeId rows = pin == null ? production.placement(id).rows() : pin.rows();
-                RowMapping reading = mapping.reading(source.layout());
                 planned =
-                    anchor.needsCopy(reading)
-                        ? planner.copied(source, rows, table, reading)
-                        : planner.built(source, rows, table, reading);
+                    planner.built(anchor, source, rows, table, mapping.reading(source.layout()));
               }
               tables.put(id, planned);
             }
@@ -70,6 +67,6 @@ public record ChangeContext(
   }
 
   TablePlanner livePlanner(boolean keepsRows) {
-    return new TablePlanner(new Placer(draft::derive), complete, keepsRows);
+    return new TablePlanner(new Placer(draft::derive), complete, draft.definitions(), keepsRows);
   }
 }

@@ -89,7 +89,7 @@ public record Hold(
   TablePlanner planner(ForestDraft draft, boolean keepsRows) {
     Set<TreeId> complete = base.trees();
     complete.addAll(frozen.keySet());
-    return new TablePlanner(placer(draft), complete, keepsRows);
+    return new TablePlanner(placer(draft), complete, frozen, keepsRows);
   }
 
   private Placer placer(ForestDraft draft) {

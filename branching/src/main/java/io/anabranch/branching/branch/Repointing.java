@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import java.util.function.BiFunction;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.RowMapping;
@@ -63,6 +64,12 @@ final class Repointing {
         context.store().forest().trees().get(placement.rows()) instanceof TreeDef.Rows rows
             ? rows.mapping()
             : RowMapping.identity(change.before().layout());
+    // A copy in the branch's own layout can take any mapping that gives its present rows.
+    boolean ownCopy =
+        anchor.computesOnRead()
+            && table.storesRows()
+            && (table.projection() == null || EqualCopies.isRenaming(table.projection()))
+            && context.claims().isFree(placement.rows());
     Optional<RowMapping.Inverse> inverse =
         context
             .rules()
@@ -71,10 +78,13 @@ final class Repointing {
                 change.rows().keepsKey() && Collections.disjoint(back.lost(), stored.columnsRead()))
             .filter(back ->
                 table.projection() == null
+                    || ownCopy
                     || table.mapping().columnsRead().containsAll(fallible(back.rows())));
     Optional<WayBack> way = inverse.map(back -> new WayBack(back.rows(), anchor));
-    Optional<RowMapping> rows = way.flatMap(back -> back.thenUnchanged(stored));
-    Optional<RowMapping> mapping = way.flatMap(back -> back.thenUnchanged(table.mapping()));
+    BiFunction<WayBack, RowMapping, Optional<RowMapping>> then =
+        ownCopy ? WayBack::then : WayBack::thenUnchanged;
+    Optional<RowMapping> rows = way.flatMap(back -> then.apply(back, stored));
+    Optional<RowMapping> mapping = way.flatMap(back -> then.apply(back, table.mapping()));
     if (rows.isEmpty() || mapping.isEmpty()) {
       return Optional.empty();
     }

@@ -1,5 +1,7 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.model.change.OnRead;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Placer;
 import io.anabranch.model.change.Fallibility;
@@ -28,13 +30,18 @@ import org.jspecify.annotations.Nullable;
  * answer for it in the interim.
  *
  * @param complete the trees that every replica has
+ * @param known the trees among which it looks for an equal copy
  * @param keepsRows whether a table whose change is {@link InPlace} reads its source's rows
  */
-record TablePlanner(Placer placer, Set<TreeId> complete, boolean keepsRows) {
+record TablePlanner(Placer placer, Set<TreeId> complete, Map<TreeId, TreeDef> known, boolean keepsRows) {
   /** A table as the branch has it before an edit. */
   record Present(Table table, BaseTable base) {}
 
-  BaseTable built(Table source, TreeId sourceRows, Table table, RowMapping mapping) {
+  BaseTable built(
+      SwitchPlan.Anchor anchor, Table source, TreeId sourceRows, Table table, RowMapping mapping) {
+    if (anchor.needsCopy(mapping)) {
+      return copied(anchor, source, sourceRows, table, mapping);
+    }
     // A row that does not pass a narrowing must be left out of the indexes, and so needs a copy.
     InPlace same =
         keepsRows && !mapping.isIdentity()
@@ -44,24 +51,40 @@ record TablePlanner(Placer placer, Set<TreeId> complete, boolean keepsRows) {
       return new BaseTable(
           source, sourceRows, mapping, same.rows(), placer.projected(same, sourceRows));
     }
-    return !mapping.isIdentity() && Placer.isProjection(mapping)
-        ? new BaseTable(
-            source,
-            sourceRows,
-            mapping,
-            mapping,
-            placer.projected(source, sourceRows, table, mapping))
-        : copied(source, sourceRows, table, mapping);
+    if (!mapping.isIdentity() && Placer.isProjection(mapping)) {
+      return new BaseTable(
+          source,
+          sourceRows,
+          mapping,
+          mapping,
+          placer.projected(source, sourceRows, table, mapping));
+    }
+    return anchor.computesOnRead() && !mapping.isIdentity() && OnRead.suits(mapping)
+        ? new ComputedTable(source, sourceRows, table, mapping).place(placer)
+        : copied(anchor, source, sourceRows, table, mapping);
   }
 
-  BaseTable copied(Table source, TreeId sourceRows, Table table, RowMapping mapping) {
+  private BaseTable copied(
+      SwitchPlan.Anchor anchor, Table source, TreeId sourceRows, Table table, RowMapping mapping) {
+    EqualCopies.Copy equal =
+        anchor.computesOnRead() && !mapping.isIdentity()
+            ? EqualCopies.find(known, sourceRows, mapping).orElse(null)
+            : null;
+    if (equal == null) {
+      return new BaseTable(
+          source, sourceRows, mapping, null, placer.stored(source, sourceRows, table, mapping));
+    }
     return new BaseTable(
-        source, sourceRows, mapping, null, placer.stored(source, sourceRows, table, mapping));
+        source,
+        sourceRows,
+        mapping,
+        equal.renaming().isIdentity() ? null : equal.renaming(),
+        placer.renamed(source, table, mapping, equal.rows(), equal.renaming()));
   }
 
   /** Returns what an interim table will be. */
-  BaseTable built(Table table, BaseTable interim) {
-    return built(interim.source(), interim.sourceRows(), table, interim.mapping());
+  BaseTable built(SwitchPlan.Anchor anchor, Table table, BaseTable interim) {
+    return built(anchor, interim.source(), interim.sourceRows(), table, interim.mapping());
   }
 
   /**
@@ -72,18 +95,26 @@ record TablePlanner(Placer placer, Set<TreeId> complete, boolean keepsRows) {
     Placement placement = built.placement();
     if (complete.contains(placement.rows())) {
       return complete.containsAll(placement.indexes().values())
+              && placement.guards().stream().noneMatch(this::isUntried)
           ? Optional.empty()
           : withoutNewIndexes(table, built);
     }
     return built.keepsKey() ? translatedOnRead(table, built, present) : Optional.empty();
   }
 
+  private boolean isUntried(Placement.Guard guard) {
+    return guard.isTrial() && !complete.contains(guard.tree());
+  }
+
   private Optional<BaseTable> withoutNewIndexes(Table table, BaseTable built) {
     Placement placement = built.placement();
     UnaryOperator<Expr> overRows =
-        built.projection() == null ? UnaryOperator.identity() : overSource(built.mapping());
+        built.projection() == null
+            ? UnaryOperator.identity()
+            : overSource(built.storesRows() ? built.projection() : built.mapping());
     Map<IndexId, TreeId> indexes = new HashMap<>();
     List<Placement.Guard> guards = new ArrayList<>(placement.guards());
+    guards.removeIf(this::isUntried);
     for (Index index : table.indexes()) {
       TreeId tree = placement.index(index.id());
       if (complete.contains(tree)) {
@@ -165,7 +196,7 @@ record TablePlanner(Placer placer, Set<TreeId> complete, boolean keepsRows) {
         });
   }
 
-  private static UnaryOperator<Expr> overSource(RowMapping mapping) {
+  static UnaryOperator<Expr> overSource(RowMapping mapping) {
     Map<ColumnId, Expr> values = mapping.valuesById();
     return expr -> Exprs.substitute(expr, values);
   }

@@ -1,5 +1,6 @@
 package io.anabranch.branching.feed;
 
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.budget.Priority;
@@ -175,7 +176,7 @@ final class FeedWriter {
         };
     // The last branch may have been dropped since the entry was read, and the mirror with it.
     return logBetweenSwitches(
-        new MirrorCommand.ApplyEvent(entry.bytes()),
+        new MirrorCommand.ApplyEvent(entry.bytes(), VersionGate.allows(7) ? true : null),
         () -> host.data().mirror().tables() != null && due.getAsBoolean());
   }
 

@@ -80,9 +80,14 @@ public sealed interface MirrorCommand {
   @WireTag(0xb4e069)
   record EndParts(LogTail commit, int changes) implements MirrorCommand {}
 
-  /** Applies one of production's events other than a commit. */
+  /**
+   * Applies one of production's events other than a commit.
+   *
+   * @param computes true from version 7: a new branch computes its rows on each read, and the
+   *     mirror's shadows keep indexes
+   */
   @WireTag(0x88dc5a)
-  record ApplyEvent(Bytes entry) implements MirrorCommand {}
+  record ApplyEvent(Bytes entry, @Nullable Boolean computes) implements MirrorCommand {}
 
   /** Feeds a held branch from the trees that were built for it. */
   @WireTag(0xa538e3)

@@ -1,5 +1,9 @@
 package io.anabranch.branching.mirror;
 
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.OnRead;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.log.LogEntry;
@@ -153,7 +157,7 @@ final class MirrorFeed {
             applied, received > applied.position() ? feed.received() : applied));
   }
 
-  void applyEvent(Batch batch, LogEntry entry) {
+  void applyEvent(Batch batch, LogEntry entry, @Nullable Boolean computes) {
     if (!isNext(entry)) {
       return;
     }
@@ -165,26 +169,44 @@ final class MirrorFeed {
     reshaper.reshape(
         batch,
         reshaping -> {
-          ProductionTables next = old.after(event, reshaping.draft());
+          ProductionTables next =
+              event instanceof LogEvent.BuildStarted started && computes != null
+                  ? old.begin(started, reshaping.draft(), keeping(started.change()))
+                  : old.after(event, reshaping.draft());
           reshaping.setTables(next);
           if (event instanceof LogEvent.Marker(long cutId)) {
             for (BranchEntry branch : List.copyOf(data.entries())) {
               // A cut inside a large commit is void, and no branch could stand at it.
               if (wasWhole && branch.order() != null && branch.order().cutId() == cutId) {
-                obey(reshaping, branch, branch.order(), entry.tail(), next.current());
+                obey(reshaping, branch, branch.order(), entry.tail(), next.current(), computes);
               }
             }
             passOrders(reshaping, cutId);
           } else if (event instanceof LogEvent.Swapped swapped) {
             ProductionTables.Shadow shadow = old.pending(swapped.switchId());
             data.remember(batch, old.version(), shadow.change());
-            reshaping.editAll(branch -> branch.follow(old, shadow, before, next.current()));
+            reshaping.context().claims().take(old.keptBy(shadow, data.store().forest()));
+            reshaping.followAll(branch -> branch.follow(old, shadow, before, next.current()));
           } else if (event instanceof LogEvent.LargeBegun && wasWhole) {
             reshaping.holdAll(before, entry.tail());
           } else if (event instanceof LogEvent.LargeEnded && data.isWhole(next)) {
             reshaping.releaseAll();
           }
         });
+  }
+
+  /**
+   * An index that the shadow keeps is lost to the old rows. So it keeps none while a branch may
+   * need a copy of those.
+   */
+  private Tables.Keeping keeping(SchemaChange change) {
+    boolean needsOldRows =
+        data.branches().anyMatch(branch -> !branch.anchor().computesOnRead())
+            || change.tables().stream()
+                .anyMatch(table ->
+                    table instanceof TableChange.Altered altered
+                        && change.inverseOf(altered).filter(back -> !OnRead.suits(back.rows())).isPresent());
+    return needsOldRows ? Tables.Keeping.NO_INDEX : Tables.Keeping.ANY_INDEX;
   }
 
   /**
@@ -195,7 +217,8 @@ final class MirrorFeed {
       BranchEntry entry,
       BranchEntry.CutOrder order,
       LogTail marker,
-      Tables mirror) {
+      Tables mirror,
+      @Nullable Boolean computes) {
     Branch branch = entry.branch();
     if (order.start()
         && (branch == null
@@ -203,7 +226,7 @@ final class MirrorFeed {
             || (!entry.isOpen() && branch.pending() != null)
             || branch.anchor().productionVersion() != mirror.schema().version())) {
       // The orders that start a branch closed are those of the releases that take shortcuts.
-      branch = BranchDraft.unedited(reshaping.context(), mirror, entry.closed());
+      branch = BranchDraft.unedited(reshaping.context(), mirror, SwitchPlan.Anchor.unedited(mirror.schema().version(), entry.closed(), computes));
     }
     reshaping.edit(
         (branch == null ? entry : entry.with(branch)).withoutOrder(),

@@ -68,7 +68,7 @@ public final class MirrorMachine {
       case MirrorCommand.AdoptSeed(long generation)
           when seed != null && seed.generation() == generation ->
           seed.localTrees();
-      case MirrorCommand.ApplyEvent(Bytes bytes)
+      case MirrorCommand.ApplyEvent(Bytes bytes, _)
           when feed.isNext(new LogEntry(bytes))
               && new LogEntry(bytes).event() instanceof LogEvent.Swapped swapped ->
           data.tables().treesOf(data.tables().pending(swapped.switchId()));
@@ -104,7 +104,7 @@ public final class MirrorMachine {
       case MirrorCommand.BeginParts begin -> feed.beginParts(batch, begin);
       case MirrorCommand.ApplyPart part -> feed.applyPart(batch, part);
       case MirrorCommand.EndParts end -> feed.endParts(batch, end);
-      case MirrorCommand.ApplyEvent(Bytes entry) -> feed.applyEvent(batch, new LogEntry(entry));
+      case MirrorCommand.ApplyEvent(Bytes entry, Boolean computes) -> feed.applyEvent(batch, new LogEntry(entry), computes);
       case MirrorCommand.CaughtUp caughtUp -> {
         if (isAwaited(caughtUp)) {
           edit(batch, caughtUp.branch(), BranchDraft::caughtUp);

@@ -1,5 +1,7 @@
 package io.anabranch.branching.mirror;
 
+import io.anabranch.branching.branch.Claims;
+import java.util.Comparator;
 import io.anabranch.base.LargeWork;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
@@ -54,7 +56,8 @@ final class Reshaping {
             data.store(),
             new ForestDraft(data.store().forest(), data.mirror().nextId()),
             data.history(),
-            complete);
+            complete,
+            new Claims());
     setTables(tables);
   }
 
@@ -114,6 +117,27 @@ final class Reshaping {
   void editAll(Consumer<BranchDraft> change) {
     LargeWork.expect(HEAP_PER_TREE * data.store().forest().trees().size());
     List.copyOf(data.entries()).forEach(entry -> edit(entry, change));
+  }
+
+  /**
+   * Has every branch follow production's swap. Those of earlier releases go first, since they can
+   * follow only in the trees as they are.
+   */
+  void followAll(Consumer<BranchDraft> follow) {
+    LargeWork.expect(HEAP_PER_TREE * data.store().forest().trees().size());
+    context.claims().settle(Objects.requireNonNull(tables).trees());
+    for (BranchEntry entry :
+        data.entries().stream().sorted(Comparator.comparing(Reshaping::computes)).toList()) {
+      edit(entry, follow);
+      Branch followed = data.branch(entry.id());
+      if (followed != null) {
+        context.claims().settle(followed.trees());
+      }
+    }
+  }
+
+  private static boolean computes(BranchEntry entry) {
+    return entry.branch() != null && entry.branch().anchor().computesOnRead();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.anabranch.branching.placement;
 
+import java.util.Collections;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.Forest;
 import io.anabranch.store.FreezeId;
@@ -56,6 +57,11 @@ public final class ForestDraft {
 
   public TreeDef definition(TreeId tree) {
     return Objects.requireNonNull(definitions.get(tree), "unknown tree");
+  }
+
+  /** Returns a view of every tree so far, wanted or not. */
+  public Map<TreeId, TreeDef> definitions() {
+    return Collections.unmodifiableMap(definitions);
   }
 
   public Map<TreeId, TreeDef> definitions(Set<TreeId> trees) {

@@ -1,5 +1,6 @@
 package io.anabranch.branching.placement;
 
+import java.util.Collection;
 import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
@@ -20,20 +21,22 @@ import org.jspecify.annotations.Nullable;
  * not built again. Such an index follows the old rows until the swap and the new ones after it.
  *
  * <p>It also has entries for the rows that do not fit the shadow. So it suits production, which
- * swaps only when there are none, and not a branch, which goes on without them.
+ * swaps only when there are none, and its mirror, but not a branch, which goes on without them.
  */
 final class KeptIndexes {
   private final ForestDraft draft;
-  private final Placement source;
+  private final Collection<TreeId> candidates;
+  private final TreeId oldRows;
   private final RowMapping mapping;
   private final Map<ColumnId, Expr> values;
 
   /** A column and its copy can differ after the swap, so a tree is kept for one definition only. */
   private final Map<TreeId, TreeDef.Entries> keptFor = new HashMap<>();
 
-  KeptIndexes(ForestDraft draft, Placement source, RowMapping mapping) {
+  KeptIndexes(ForestDraft draft, Collection<TreeId> candidates, TreeId oldRows, RowMapping mapping) {
     this.draft = draft;
-    this.source = source;
+    this.candidates = candidates;
+    this.oldRows = oldRows;
     this.mapping = mapping;
     values = mapping.valuesById();
   }
@@ -42,7 +45,7 @@ final class KeptIndexes {
   TreeId derive(TreeDef.Derived definition) {
     Optional<TreeId> kept =
         definition instanceof TreeDef.Entries wanted
-                && !wanted.source().equals(source.rows())
+                && !wanted.source().equals(oldRows)
                 && mapping.keepsKey()
             ? keep(wanted)
             : Optional.empty();
@@ -51,7 +54,7 @@ final class KeptIndexes {
 
   private Optional<TreeId> keep(TreeDef.Entries wanted) {
     Optional<TreeId> kept =
-        source.indexes().values().stream()
+        candidates.stream()
             .filter(tree -> keptFor.getOrDefault(tree, wanted).equals(wanted))
             .filter(tree -> hasSameEntries((TreeDef.Entries) draft.definition(tree), wanted))
             .min(ForestDraft.BY_ID);

@@ -26,7 +26,14 @@ public record Placement(
   }
 
   /** A rule tree, and the error of a row for which its condition is false. */
-  public record Guard(TreeId tree, SqlState state, String reason) {}
+  public record Guard(TreeId tree, SqlState state, String reason) {
+    static final String TRIAL = "an expression is tried";
+
+    /** Returns whether it only tries a value that cannot fail, so that no statement waits for it. */
+    public boolean isTrial() {
+      return reason.equals(TRIAL);
+    }
+  }
 
   public TreeId index(IndexId index) {
     return Objects.requireNonNull(indexes.get(index), "unplaced index");

@@ -103,12 +103,40 @@ public final class Placer {
 
   /** Returns a guard that lists the rows on which an expression fails, if there can be any. */
   public Optional<Placement.Guard> failures(TreeId rows, Expr value) {
-    if (!Fallibility.canFail(value)) {
-      return Optional.empty();
-    }
-    // The condition is never false, so each misfit has the expression's own error.
-    TreeId tree = derive.apply(new TreeDef.Rule(rows, null, Fallibility.evaluates(value)));
-    return Optional.of(new Placement.Guard(tree, SqlState.DATA_EXCEPTION, "an expression fails"));
+    return Fallibility.canFail(value) ? Optional.of(evaluates(rows, value)) : Optional.empty();
+  }
+
+  /** Returns a guard that computes an expression of every row, and lists those on which it fails. */
+  public Placement.Guard evaluates(TreeId rows, Expr value) {
+    return new Placement.Guard(
+        derive.apply(evaluation(rows, value)),
+        SqlState.DATA_EXCEPTION,
+        Fallibility.canFail(value) ? "an expression fails" : Placement.Guard.TRIAL);
+  }
+
+  /** The condition is never false, so each misfit has the expression's own error. */
+  public static TreeDef.Rule evaluation(TreeId rows, Expr value) {
+    return new TreeDef.Rule(rows, null, Fallibility.evaluates(value));
+  }
+
+  /** Returns the guards of a table's NOT NULLs and checks, over its source's rows. */
+  public List<Placement.Guard> constraints(
+      Table source, TreeId sourceRows, Table target, RowMapping mapping) {
+    Map<ColumnId, Expr> values = mapping.valuesById();
+    return guards(
+        source,
+        target,
+        mapping,
+        target.validChecks(),
+        sourceRows,
+        expr -> Exprs.substitute(expr, values));
+  }
+
+  /** Places a table in a copy that has its bytes, under other ids of columns. */
+  public Placement renamed(
+      Table source, Table target, RowMapping mapping, TreeId copy, RowMapping renaming) {
+    Map<ColumnId, Expr> stored = renaming.valuesById();
+    return place(source, target, mapping, copy, expr -> Exprs.substitute(expr, stored));
   }
 
   /** Returns guards that list the misfits of an index that is not unique, without building it. */

@@ -1,5 +1,7 @@
 package io.anabranch.branching.placement;
 
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.Forest;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -79,7 +81,7 @@ public record ProductionTables(
       case LogEvent.Commit _ -> throw new IllegalArgumentException("a commit changes only rows");
       case LogEvent.Marker(long cutId) ->
           new ProductionTables(current, shadow, Math.max(cutId, lastCutId), largeCommits, later);
-      case LogEvent.BuildStarted started -> begin(started, draft, false);
+      case LogEvent.BuildStarted started -> begin(started, draft, Tables.Keeping.NO_INDEX);
       case LogEvent.BuildCancelled cancelled -> with(current, shadowsBut(cancelled.switchId()));
       case LogEvent.Swapped swapped ->
           with(
@@ -93,10 +95,10 @@ public record ProductionTables(
 
   /** Starts a switch, whose shadows may keep the indexes that the change does not touch. */
   public ProductionTables begin(
-      LogEvent.BuildStarted started, ForestDraft draft, boolean keepsIndexes) {
+      LogEvent.BuildStarted started, ForestDraft draft, Tables.Keeping keeping) {
     Tables after =
         current.shadow(
-            draft, started.change(), keepsIndexes, Boolean.TRUE.equals(started.keepsRows()));
+            draft, started.change(), keeping, Boolean.TRUE.equals(started.keepsRows()));
     List<Shadow> all = shadowsBut(started.switchId());
     all.add(new Shadow(started.change(), after, started.switchId()).withoutOtherTables());
     return with(current, all);
@@ -181,6 +183,20 @@ public record ProductionTables(
       }
     }
     return trees;
+  }
+
+  /** Returns the indexes that a swap moves from a table's old rows to its copy. */
+  public Set<TreeId> keptBy(Shadow pending, Forest forest) {
+    Set<TreeId> kept = new HashSet<>();
+    for (Placement shadow : pending.placements().values()) {
+      for (TreeId tree : shadow.indexes().values()) {
+        if (forest.trees().get(tree) instanceof TreeDef.Entries index
+            && !index.source().equals(shadow.rows())) {
+          kept.add(tree);
+        }
+      }
+    }
+    return kept;
   }
 
   public Set<TreeId> trees() {

@@ -1,5 +1,6 @@
 package io.anabranch.branching.placement;
 
+import com.google.common.collect.Maps;
 import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.RowMapping;
@@ -26,6 +27,17 @@ import java.util.function.UnaryOperator;
 public record Tables(Schema schema, Map<TableId, Placement> placements) {
   public static final Tables NONE = new Tables(Schema.EMPTY, Map.of());
 
+  /** Which of the indexes over a table's old rows its shadow takes as {@link KeptIndexes}. */
+  public enum Keeping {
+    NO_INDEX,
+
+    /** The table's own, as production does. */
+    OWN_INDEXES,
+
+    /** Also those that branches have built, as a mirror does. */
+    ANY_INDEX
+  }
+
   /** Returns new, empty tables. */
   public static Tables create(ForestDraft draft, Schema schema) {
     Map<TableId, Placement> placements = new HashMap<>();
@@ -51,11 +63,11 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
 
   /** Returns these tables after a change, with shadows for whatever must be built. */
   public Tables shadow(ForestDraft draft, SchemaChange change) {
-    return shadow(draft, change, false, false);
+    return shadow(draft, change, Keeping.NO_INDEX, false);
   }
 
   /** Does the same, and may keep the {@link KeptIndexes}, or all that is {@link InPlace}. */
-  Tables shadow(ForestDraft draft, SchemaChange change, boolean keepsIndexes, boolean keepsRows) {
+  Tables shadow(ForestDraft draft, SchemaChange change, Keeping keeping, boolean keepsRows) {
     Map<TableId, Placement> next = new HashMap<>(placements);
     for (TableChange table : change.tables()) {
       switch (table) {
@@ -63,12 +75,12 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
         case TableChange.Dropped(Table before) -> next.remove(before.id());
         case TableChange.Altered altered -> {
           next.remove(altered.id());
-          next.put(altered.after().id(), placed(draft, altered, keepsIndexes, keepsRows));
+          next.put(altered.after().id(), placed(draft, altered, keeping, keepsRows));
         }
       }
     }
     // A mirror only follows production's decision, so it need not look for new data.
-    if (keepsIndexes && change.reversal() != null) {
+    if (keeping == Keeping.OWN_INDEXES && change.reversal() != null) {
       for (Reversal.Requirement required : change.reversal().requirements()) {
         next.computeIfPresent(
             required.table(),
@@ -79,24 +91,38 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
   }
 
   private Placement placed(
-      ForestDraft draft, TableChange.Altered altered, boolean keepsIndexes, boolean keepsRows) {
+      ForestDraft draft, TableChange.Altered altered, Keeping keeping, boolean keepsRows) {
     return InPlace.of(altered)
         .filter(_ -> keepsRows && !altered.rows().isIdentity())
         .map(same -> new InPlacePlacer(draft, placement(altered.id()), same).place())
-        .orElseGet(() -> stored(draft, altered, keepsIndexes));
+        .orElseGet(() -> stored(draft, altered, keeping));
   }
 
-  private Placement stored(ForestDraft draft, TableChange.Altered change, boolean keepsIndexes) {
+  private Placement stored(ForestDraft draft, TableChange.Altered change, Keeping keeping) {
     Placement source = placement(change.id());
     RowMapping rows = change.rows();
-    return new Placer(keepsIndexes ? new KeptIndexes(draft, source, rows)::derive : draft::derive)
+    return new Placer(keeping == Keeping.NO_INDEX ? draft::derive : new KeptIndexes(draft, candidates(draft, source, keeping), source.rows(), rows)::derive)
         .stored(change.before(), source.rows(), change.after(), rows);
+  }
+
+  private static Collection<TreeId> candidates(ForestDraft draft, Placement source, Keeping keeping) {
+    return keeping == Keeping.OWN_INDEXES
+        ? source.indexes().values()
+        : Maps.filterValues(
+                draft.definitions(),
+                tree ->
+                    tree instanceof TreeDef.Entries index
+                        && index.at() == null
+                        && index.source().equals(source.rows()))
+            .keySet()
+            .stream()
+            .toList();
   }
 
   /** Returns production's shadow of one table, whose rows must meet some requirements. */
   Placement shadow(
       ForestDraft draft, TableChange.Altered table, List<Reversal.Requirement> requirements) {
-    Placement shadow = placed(draft, table, true, true);
+    Placement shadow = placed(draft, table, Keeping.OWN_INDEXES, true);
     for (Reversal.Requirement required : requirements) {
       shadow = KeptTrees.guard(shadow, placement(table.id()).rows(), required, draft);
     }

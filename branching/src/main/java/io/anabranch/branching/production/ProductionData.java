@@ -1,5 +1,6 @@
 package io.anabranch.branching.production;
 
+import io.anabranch.branching.placement.Tables;
 import com.google.common.collect.Sets;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.base.Bytes;
@@ -87,7 +88,7 @@ final class ProductionData {
 
     ProductionTables applyTo(ProductionTables tables, ForestDraft draft) {
       return event instanceof LogEvent.BuildStarted started
-          ? tables.begin(started, draft, keepsIndexes)
+          ? tables.begin(started, draft, keepsIndexes ? Tables.Keeping.OWN_INDEXES : Tables.Keeping.NO_INDEX)
           : tables.after(event, draft);
     }
   }

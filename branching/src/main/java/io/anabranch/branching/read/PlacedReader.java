@@ -1,5 +1,6 @@
 package io.anabranch.branching.read;
 
+import io.anabranch.model.row.Buffer;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -35,6 +36,7 @@ public final class PlacedReader implements TableReader {
   private final TreeReader rows;
   private final @Nullable RowMapping projection;
   private final @Nullable Translator onRead;
+  private final Buffer translated = new Buffer();
 
   /** Reads rows as they are stored or, given a projection, through it. */
   public PlacedReader(
@@ -43,7 +45,7 @@ public final class PlacedReader implements TableReader {
     this.placement = placement;
     this.trees = trees;
     rows = trees.open(placement.rows());
-    onRead = projection == null ? null : new Translator(projection);
+    onRead = projection == null || Translator.isIdentity(projection) ? null : new Translator(projection);
     this.projection = projection;
   }
 
@@ -107,7 +109,11 @@ public final class PlacedReader implements TableReader {
   /** Returns null for a row that cannot be converted. It is set aside, and a guard lists it. */
   private @Nullable Bytes project(Bytes row) {
     try {
-      return onRead == null ? row : onRead.translate(row).row();
+      if (onRead == null) {
+        return row;
+      }
+      onRead.translate(row.array(), 0, row.length(), translated);
+      return translated.toBytes();
     } catch (SqlException e) {
       if (e.state() == SqlState.DATA_CORRUPTED
           || !Fallibility.canFail(Objects.requireNonNull(projection))) {

@@ -208,7 +208,7 @@ public final class SeedCopier implements AutoCloseable {
     }
     return switch (command) {
       case MirrorCommand.SeedSecured _ -> absent;
-      case MirrorCommand.ApplyEvent(Bytes entry)
+      case MirrorCommand.ApplyEvent(Bytes entry, _)
           when new LogEntry(entry).event() instanceof LogEvent.Swapped swap ->
           awaitedBy(swap);
       case MirrorCommand.Relist _ ->

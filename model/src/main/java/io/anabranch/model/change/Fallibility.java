@@ -64,6 +64,14 @@ public final class Fallibility {
     return new Expr.Or(List.of(new Expr.IsNull(expr), Exprs.TRUE));
   }
 
+  /** Returns whether a condition only {@link #evaluates} an expression that cannot fail. */
+  public static boolean isTrial(Expr condition) {
+    return condition instanceof Expr.Or(List<Expr> operands)
+        && operands.getFirst() instanceof Expr.IsNull(Expr value)
+        && condition.equals(evaluates(value))
+        && !canFail(value);
+  }
+
   /** Returns whether a node has a value wherever its operands have. */
   public static boolean isTotal(Expr node) {
     return switch (node) {

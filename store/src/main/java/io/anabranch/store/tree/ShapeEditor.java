@@ -1,5 +1,6 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.model.change.Fallibility;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
@@ -295,7 +296,7 @@ final class ShapeEditor {
 
   /**
    * Reading the rows again for each new index costs more than starting a young build over with all
-   * of them. A rule or a unique index beside the build stays apart, since a switch waits for it.
+   * of them. A tree that a switch waits for stays apart.
    */
   private boolean restartsForNewTrees(Build build) {
     boolean newChild =
@@ -306,9 +307,9 @@ final class ShapeEditor {
         build.live()
             && build.members().stream()
                 .map(Build.Member::definition)
-                .allMatch(ShapeEditor::isPlainIndex)
+                .allMatch(ShapeEditor::isUnawaited)
             && newChildrenOf(build.source()).findAny().isPresent()
-            && newChildrenOf(build.source()).allMatch(ShapeEditor::isPlainIndex);
+            && newChildrenOf(build.source()).allMatch(ShapeEditor::isUnawaited);
     return (newChild || newSibling)
         && !build.loaded()
         && build.members().size() < MOST_MEMBERS_TO_RESTART
@@ -323,9 +324,9 @@ final class ShapeEditor {
     return build.live()
         && !build.loaded()
         && build.childrenOf(build.source()).stream()
-            .noneMatch(head -> head.definition() instanceof TreeDef.Rule)
+            .noneMatch(head -> isAwaitedScan(head.definition()))
         && newChildrenOf(build.source()).findAny().isPresent()
-        && newChildrenOf(build.source()).allMatch(TreeDef.Rule.class::isInstance)
+        && newChildrenOf(build.source()).allMatch(ShapeEditor::isAwaitedScan)
         && !sourceIsEmpty(build.members().getFirst().definition())
         && shareDone.applyAsDouble(build) < SHARE_OF_A_SCAN;
   }
@@ -336,8 +337,14 @@ final class ShapeEditor {
         .map(child -> tree(child).definition());
   }
 
-  private static boolean isPlainIndex(TreeDef definition) {
-    return definition instanceof TreeDef.Entries entries && !entries.unique();
+  private static boolean isUnawaited(TreeDef definition) {
+    return definition instanceof TreeDef.Entries entries
+        ? !entries.unique()
+        : definition instanceof TreeDef.Rule && !isAwaitedScan(definition);
+  }
+
+  private static boolean isAwaitedScan(TreeDef definition) {
+    return definition instanceof TreeDef.Rule rule && !Fallibility.isTrial(rule.condition());
   }
 
   void update(FreezeId id, Freeze amended) {
