@@ -1,5 +1,6 @@
 package io.anabranch.branching;
 
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
@@ -71,10 +72,12 @@ final class ShardPair implements AutoCloseable {
   private final AtomicLong numbers = new AtomicLong();
   private final List<SchemaChange> history = new ArrayList<>();
   private final Map<DatabaseId, SwitchPlan.Anchor> anchors = new HashMap<>();
+  private final Set<DatabaseId> copiers = new HashSet<>();
+  private final Topology topology;
   private boolean defersBuilds;
   private Runnable beforeSwap;
   LoneShard production;
-  final LoneShard branches;
+  LoneShard branches;
 
   /** Returns a pair whose plans, like those of the last release, copy every table that changes. */
   static ShardPair copying(Path folder) {
@@ -92,17 +95,29 @@ final class ShardPair implements AutoCloseable {
 
   private ShardPair(Path folder, boolean keepsRows, boolean upgraded) {
     this.keepsRows = keepsRows;
-    Topology topology =
+    topology =
         new Topology(
             List.of(List.of(PRODUCTION_NODE)),
             List.of(List.of(BRANCH_NODE)),
             List.of(CATALOG_NODE));
     startProduction(folder.resolve("p"));
+    startBranches(folder.resolve("b"), upgraded);
+  }
+
+  void restartBranches() {
+    branches.run(branches.role::stopLeading);
+    branches.store().flush();
+    branches.close();
+    network.leave(BRANCH_NODE);
+    startBranches(branches.folder(), true);
+  }
+
+  private void startBranches(Path folder, boolean upgraded) {
     branches =
         new LoneShard(
             scheduler,
             storage,
-            folder.resolve("b"),
+            folder,
             host ->
                 new BranchRole(host, network.join(BRANCH_NODE, NodeKind.BRANCH_SHARD), topology),
             upgraded);
@@ -139,7 +154,7 @@ final class ShardPair implements AutoCloseable {
     return id.equals(PRODUCTION) ? production : branches;
   }
 
-  private Schema schema(DatabaseId id) {
+  Schema schema(DatabaseId id) {
     return shardOf(id).get(() -> shardOf(id).role.database(id).schema());
   }
 
@@ -159,6 +174,20 @@ final class ShardPair implements AutoCloseable {
     cut(id, cutId -> new BranchRequests.CreateAt(id, cutId, "b" + id.value(), cutId, false));
     anchors.put(id, new SwitchPlan.Anchor(history.size(), SchemaChange.NONE));
     return id;
+  }
+
+  /** Says whether a new branch copies the tables that it rewrites, as those of 0.5.0 do. */
+  void copies(DatabaseId id, boolean copies) {
+    if (copies) {
+      copiers.add(id);
+    }
+    assertThat(change(id, SchemaChange.NONE, anchor(id, history.size(), SchemaChange.NONE))).isEmpty();
+  }
+
+  private SwitchPlan.Anchor anchor(DatabaseId id, long version, SchemaChange edits) {
+    return copiers.contains(id)
+        ? new SwitchPlan.Anchor(version, edits, true, true, null)
+        : new SwitchPlan.Anchor(version, edits);
   }
 
   void pause(DatabaseId id) {
@@ -324,7 +353,7 @@ final class ShardPair implements AutoCloseable {
         change,
         anchor == null
             ? null
-            : new SwitchPlan.Anchor(anchor.productionVersion(), anchor.edits().then(change)));
+            : anchor(id, anchor.productionVersion(), anchor.edits().then(change)));
   }
 
   void merge(DatabaseId id) {
@@ -350,7 +379,7 @@ final class ShardPair implements AutoCloseable {
   List<Misfit> tryRebase(DatabaseId id) {
     MergeResult merged = diff(id);
     return change(
-        id, merged.forBranch(), new SwitchPlan.Anchor(history.size(), merged.forProduction()));
+        id, merged.forBranch(), anchor(id, history.size(), merged.forProduction()));
   }
 
   /** Tries a rebase as the catalog does unasked, which must meet no own write in table t. */
@@ -420,16 +449,23 @@ final class ShardPair implements AutoCloseable {
     rebase(id);
   }
 
+  boolean conflicts(DatabaseId id) {
+    return !tryDiff(id).conflicts().isEmpty();
+  }
+
   private MergeResult diff(DatabaseId id) {
+    MergeResult merged = tryDiff(id);
+    assertThat(merged.conflicts()).isEmpty();
+    return merged;
+  }
+
+  private MergeResult tryDiff(DatabaseId id) {
     SwitchPlan.Anchor anchor = anchors.get(id);
     int version = (int) anchor.productionVersion();
-    MergeResult merged =
-        ThreeWayMerge.merge(
+    return ThreeWayMerge.merge(
             net(history.subList(0, version)).applyTo(Schema.EMPTY),
             net(history.subList(version, history.size())),
             anchor.edits());
-    assertThat(merged.conflicts()).isEmpty();
-    return merged;
   }
 
   private static SchemaChange net(List<SchemaChange> changes) {

@@ -1,5 +1,6 @@
 package io.anabranch.branching;
 
+import io.anabranch.branching.placement.Tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.branching.log.LogEvent;
@@ -77,7 +78,7 @@ final class TableWorkTest {
   private SchemaChange begin(String sql) {
     var context = new EditContext(ids::incrementAndGet, Instant.EPOCH, 1);
     SchemaChange change = SchemaEditor.apply(tables.current().schema(), sql, context).change();
-    tables = tables.begin(new LogEvent.BuildStarted(change, null, true), draft, true);
+    tables = tables.begin(new LogEvent.BuildStarted(change, null, true), draft, Tables.Keeping.OWN_INDEXES);
     return change;
   }
 }

@@ -368,7 +368,7 @@ public final class BranchDraft {
         (mapping, lost) -> {
           BaseTable wanted =
               context.livePlanner(keepsRows).built(anchor, change.after(), newRoot, table, mapping);
-          return new Succession(context, table, present, wanted, lost).carry();
+          return new TreeHeirs(context, table, present, wanted, lost).carry();
         };
     if (!anchor.computesOnRead() || present.storesRows() || !change.rows().keepsKey()) {
       return Optional.empty();

@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.model.schema.Layout;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.PackedRules;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * definition. A guard without such a predecessor watches what could not happen until now, and so
  * starts empty.
  */
-final class Succession {
+final class TreeHeirs {
   private final ChangeContext context;
   private final Table table;
   private final BaseTable present;
@@ -50,7 +51,7 @@ final class Succession {
    *
    * @param lost production's old columns for which that does not hold
    */
-  Succession(
+  TreeHeirs(
       ChangeContext context, Table table, BaseTable present, BaseTable wanted, Set<ColumnId> lost) {
     this.context = context;
     this.table = table;
@@ -68,7 +69,7 @@ final class Succession {
 
   /** Returns nothing, and changes nothing, if some tree would have to be built. */
   Optional<BaseTable> carry() {
-    if (present.storesRows() || wanted.storesRows()) {
+    if (present.storesRows() || wanted.storesRows() || hasUnknownGuard()) {
       return Optional.empty();
     }
     Map<IndexId, TreeId> indexes = new HashMap<>();
@@ -102,6 +103,17 @@ final class Succession {
                 wanted.mapping(),
                 wanted.projection(),
                 placement));
+  }
+
+  /** Earlier releases also guard checks against overflow, and those misfits would be forgotten. */
+  private boolean hasUnknownGuard() {
+    Set<TreeDef> ofValues = new HashSet<>();
+    for (Layout.Field field : table.layout().fields()) {
+      ofValues.add(Placer.evaluation(present.sourceRows(), before.value(field.id())));
+    }
+    return present.placement().guards().stream()
+        .anyMatch(guard ->
+            guard.state() == SqlState.DATA_EXCEPTION && !ofValues.contains(stored(guard.tree())));
   }
 
   private boolean hasMisfitsToGuard(Index index) {
@@ -152,7 +164,7 @@ final class Succession {
     TreeDef definition = context.draft().definition(tree);
     ColumnId column =
         table.layout().fields().stream()
-            .map(field -> field.id())
+            .map(Layout.Field::id)
             .filter(id -> Placer.evaluation(wanted.sourceRows(), after.value(id)).equals(definition))
             .findFirst()
             .orElseThrow();
