@@ -321,6 +321,7 @@ final class TwinBranchesTest {
       if (random.nextInt(3) == 0) {
         story.append("reseed\n");
         computing.outrunMirror(() -> copying.outrunMirror(() -> write(PRODUCTION, 3, true)));
+        catchUp();
       } else {
         each("restart", ShardPair::restartBranches);
       }

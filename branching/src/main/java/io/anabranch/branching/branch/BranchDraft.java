@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.model.change.InPlace;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.change.RowMapping;
 import java.util.function.BiFunction;
@@ -351,13 +352,14 @@ public final class BranchDraft {
     return Optional.of(new Base(planned.productionVersion(), tables));
   }
 
-  /** Returns whether production's rows have become just what a table computed. */
+  /** Returns whether production's rows have become just what a table computed, in a copy. */
   private boolean hasMerged(@Nullable BaseTable present, TableChange change) {
     return anchor.computesOnRead()
         && present != null
         && !present.storesRows()
         && change instanceof TableChange.Altered altered
-        && present.mapping().equals(altered.rows());
+        && present.mapping().equals(altered.rows())
+        && InPlace.of(altered).isEmpty();
   }
 
   /** Plans a table that stores no rows over production's new ones, in the trees that it has. */
@@ -373,7 +375,7 @@ public final class BranchDraft {
     if (!anchor.computesOnRead() || present.storesRows() || !change.rows().keepsKey()) {
       return Optional.empty();
     }
-    if (hasMerged(present, change)) {
+    if (present.mapping().equals(change.rows())) {
       return by.apply(RowMapping.identity(change.after().layout()), Set.of());
     }
     return context
