@@ -42,6 +42,7 @@ class BenchTest {
               Stream.concat(bench.stream(), Stream.of("--branches=7")).toArray(String[]::new));
       assertThat(first.at("/check/rows").asLong()).isGreaterThan(50_000);
       assertThat(first.at("/branches/live_at_end").asInt()).isEqualTo(7);
+      assertThat(first.at("/branches/feed_changes_per_second").asLong()).isPositive();
       assertThat(results.resolve("latency.csv")).content().contains(",idle,", ",after,");
       assertThat(first.at("/settled_seconds").asDouble())
           .isGreaterThan(first.at("/cycle_seconds").asDouble());

@@ -1,5 +1,7 @@
 package io.anabranch.bench.cycle;
 
+import io.anabranch.bench.workload.Charge;
+import java.util.Objects;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.anabranch.api.BranchState;
@@ -13,18 +15,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Other people's branches, each with its own edit, kept live beside the cycle's. */
 public final class Crowd implements AutoCloseable {
   /**
-   * What the branches cost. "Light" branches are those whose edits rewrite no row.
+   * What the branches cost. They are "light" while their edits rewrite no row.
    *
    * @param slowestCreateMs from asking for a later branch to its first answer, at worst
    * @param productionCores the processor use of production's shard nodes, if they run on this
    *     machine
    * @param liveAtEnd how many are still fed after the merge
+   * @param feedChangesPerSecond what a {@link Flood} after the merge gave, over all shards
    */
   public record Result(
       int branches,
@@ -33,6 +35,7 @@ public final class Crowd implements AutoCloseable {
       long diskWithOne,
       long diskWithLight,
       long diskWithAll,
+      long feedChangesPerSecond,
       @Nullable Cores productionCores) {}
 
   /** Cores in use with one branch, and with all. */
@@ -45,6 +48,16 @@ public final class Crowd implements AutoCloseable {
           "ALTER TABLE charges DROP COLUMN currency, ADD COLUMN note_%d text",
           "CREATE TABLE disputes_%d (account_id bigint PRIMARY KEY, reason text)");
 
+  /** No two branches compute the same, and all read the column that the cycle merges. */
+  private static final List<String> REWRITES =
+      List.of(
+          "ALTER TABLE %s DROP COLUMN IF EXISTS tax_cents, ALTER COLUMN amount_cents TYPE numeric(14, 2) USING amount_cents / %d.0",
+          "ALTER TABLE %s ADD COLUMN share_cents int GENERATED ALWAYS AS (amount_cents / %d) STORED",
+          "ALTER TABLE %s ADD COLUMN gross_cents bigint GENERATED ALWAYS AS (amount_cents::bigint * %d) STORED",
+          "ALTER TABLE %s ADD COLUMN tier text GENERATED ALWAYS AS (CASE WHEN amount_cents > %d000 THEN upper(status) END) STORED");
+
+  private static final int MOST_ACCOUNTS_FLOODED = 500;
+
   private final Cluster cluster;
   private final Timeline timeline;
   private final String first;
@@ -52,6 +65,7 @@ public final class Crowd implements AutoCloseable {
   private final List<String> branches = new ArrayList<>();
   private final List<Long> disk = new ArrayList<>();
   private long slowestCreateMs;
+  private long feedChangesPerSecond;
   private @Nullable Cores cores;
   private @Nullable LagProbe probe;
 
@@ -62,16 +76,8 @@ public final class Crowd implements AutoCloseable {
     this.sideTables = sideTables;
   }
 
-  /** Adds branches. If there are side tables, one rewrites each of them and one the large table. */
+  /** Adds branches with a light edit each. Then each rewrites the large table, and some a side table. */
   void gather(int count, Duration watch, LatencyLog log) {
-    List<String> rewrites =
-        IntStream.rangeClosed(0, sideTables)
-            .filter(_ -> sideTables > 0)
-            .limit(count)
-            .mapToObj(i ->
-                "ALTER TABLE %s ALTER COLUMN amount_cents TYPE numeric(14, 2) USING amount_cents / 100.0"
-                    .formatted(i == 0 ? Dataset.MAIN_TABLE : Dataset.sideTable(i)))
-            .toList();
     double withOne = watch("1 branch", watch);
     noteDisk();
     timeline.run(
@@ -79,11 +85,17 @@ public final class Crowd implements AutoCloseable {
         Role.OTHER,
         0,
         () -> {
-          for (int i = 0; i < count - rewrites.size(); i++) {
+          for (int i = 0; i < count; i++) {
             add(LIGHT_EDITS.get(i % LIGHT_EDITS.size()).formatted(i));
           }
           noteDisk();
-          rewrites.forEach(this::add);
+          for (int i = 0; i < count; i++) {
+            Database branch = cluster.database(branches.get(i));
+            branch.execute(REWRITES.get(i % REWRITES.size()).formatted(Dataset.MAIN_TABLE, i + 2));
+            if (i < sideTables) {
+              branch.execute(REWRITES.getFirst().formatted(Dataset.sideTable(i + 1), i + 2));
+            }
+          }
           branches.forEach(cluster::awaitBuilt);
         });
     double withAll = watch((count + 1) + " branches", watch);
@@ -91,6 +103,16 @@ public final class Crowd implements AutoCloseable {
     cores = withOne > 0 ? new Cores(withOne, withAll) : null;
     probe = new LagProbe(cluster, branches, log);
     timeline.run("lag probed", Role.OTHER, 0, () -> sleepUninterruptibly(watch));
+  }
+
+  /** Measures the feed with all branches, in a size that suits a table of so many rows. */
+  void flood(long rows) {
+    Objects.requireNonNull(probe).close();
+    probe = null;
+    var flood =
+        new Flood(cluster, Math.clamp(rows / Charge.PER_ACCOUNT / 10, 1, MOST_ACCOUNTS_FLOODED));
+    timeline.run(
+        "flood", Role.OTHER, 0, () -> feedChangesPerSecond = flood.changesPerSecond(branches));
   }
 
   private void add(String edit) {
@@ -138,6 +160,7 @@ public final class Crowd implements AutoCloseable {
         disk.get(0),
         disk.get(1),
         disk.get(2),
+        feedChangesPerSecond,
         cores);
   }
 

@@ -135,6 +135,9 @@ public final class Cycle implements AutoCloseable {
                 .awaitSettled(swappedMillis, longestSettling)
                 .ifPresent(millis -> settledSeconds.set((millis - startMillis) / 1e3));
           });
+      if (branches > 1) {
+        crowd.flood(dataset.rows());
+      }
       MergeStatus merge = cluster.api().mergeStatus(branch);
       return new Result(
           reversed,

@@ -147,14 +147,15 @@ public record Report(
     Crowd.Cores cores = crowd.productionCores();
     return String.format(
             Locale.ROOT,
-            "%d of %d branches are live after the merge. Each later one answered within %d ms.%nLag p99 in ms: %s.%nBranch disk: %,d MB with one, %,d MB with those that rewrite nothing, %,d MB with all.%n",
+            "%d of %d branches are live after the merge. Each later one answered within %d ms.%nLag p99 in ms: %s.%nBranch disk: %,d MB with one, %,d MB with all, %,d MB once each rewrites charges.%nAfter the merge the feed took at least %,d changed rows a second.%n",
             crowd.liveAtEnd(),
             crowd.branches(),
             crowd.slowestCreateMs(),
             lag,
             crowd.diskWithOne() / 1_000_000,
             crowd.diskWithLight() / 1_000_000,
-            crowd.diskWithAll() / 1_000_000)
+            crowd.diskWithAll() / 1_000_000,
+ crowd.feedChangesPerSecond())
         + (cores == null
             ? ""
             : String.format(

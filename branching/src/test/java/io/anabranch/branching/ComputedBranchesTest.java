@@ -1,0 +1,121 @@
+package io.anabranch.branching;
+
+import static io.anabranch.branching.ShardPair.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import io.anabranch.protocol.BranchRequests.Feeding;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.store.TreeId;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What branches store when they rewrite a table, and what a merge then costs them. */
+@ExtendWith(NewestVersion.class)
+final class ComputedBranchesTest {
+  private static final String MERGE =
+      "DROP INDEX by_b; ALTER TABLE t ALTER a TYPE bigint, ADD tax bigint GENERATED ALWAYS AS (a / 5) STORED; CREATE INDEX by_ba ON t (b, a)";
+
+  private ShardPair pair;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    pair = new ShardPair(folder);
+    pair.deferBuilds();
+    pair.ddl(PRODUCTION, "CREATE TABLE t (k int PRIMARY KEY, a int, b text); CREATE INDEX by_b ON t (b)");
+    pair.put(PRODUCTION, "1,10,x", "2,20,y");
+  }
+
+  @AfterEach
+  void stop() {
+    pair.close();
+  }
+
+  private DatabaseId branch(String sql) {
+    DatabaseId id = pair.branch();
+    assertThat(pair.ddl(id, sql)).isEmpty();
+    assertThat(pair.verify(id).differences()).isEmpty();
+    return id;
+  }
+
+  @Test
+  void cheapRewritesStoreOnlyTheirNewIndexesAndShareThose() {
+    pair.branch();
+    Set<TreeId> mirror = pair.storedTrees();
+    DatabaseId scaled = branch("ALTER TABLE t ALTER a TYPE numeric(14, 2) USING a / 100.0");
+    branch("ALTER TABLE t ADD g int GENERATED ALWAYS AS (a * 100) STORED");
+    assertThat(pair.storedTrees()).isEqualTo(mirror);
+    assertThat(pair.rowsByIndex(scaled, "by_b")).containsExactly("1,0.10,x", "2,0.20,y");
+
+    String indexed = "ALTER TABLE t ADD @ int GENERATED ALWAYS AS (a / 5) STORED; CREATE INDEX ON t (@)";
+    branch(indexed.replace("@", "fifth"));
+    branch(indexed.replace("@", "tax"));
+    assertThat(Sets.difference(pair.storedTrees(), mirror)).hasSize(1);
+  }
+
+  @Test
+  void equalCostlyColumnsShareACopyAlsoAcrossAMerge() {
+    String sql = "ALTER TABLE t ADD @ text GENERATED ALWAYS AS (substr(md5(b), 1, 2)) STORED; CREATE INDEX by_hash ON t (@)";
+    DatabaseId first = branch(sql.replace("@", "hash"));
+    pair.until(() -> pair.storedTrees().size() == 5);
+    DatabaseId second = branch(sql.replace("@", "digest"));
+    assertThat(pair.storedTrees()).hasSize(5);
+
+    pair.branches.withholdCatchUps(() -> {
+      pair.alterProduction(MERGE);
+      pair.put(PRODUCTION, "3,30,z,6");
+      pair.await(first);
+      pair.await(second);
+    });
+    pair.drop(first);
+    assertThat(pair.rowsByIndex(second, "by_hash"))
+        .containsExactly("2,20,y,41", "1,10,x,9d", "3,30,z,fb");
+    assertThat(pair.verify(second).differences()).isEmpty();
+  }
+
+  @Test
+  void aRowThatIsSetAsideMakesNoOtherADuplicate() {
+    DatabaseId id = branch("ALTER TABLE t ALTER a TYPE smallint; CREATE UNIQUE INDEX one_b ON t (b)");
+    pair.put(PRODUCTION, "3,70000,z", "4,40,z");
+    pair.await(id);
+    assertThat(pair.misfits(id)).containsExactly("3 22003");
+
+    pair.put(PRODUCTION, "3,30,z");
+    pair.await(id);
+    assertThat(pair.misfits(id)).containsExactly("4 23505");
+  }
+
+  @Test
+  void aMergeHoldsNoBranchAndLeavesNoCopyOfTheOldRows() {
+    DatabaseId plain = pair.branch();
+    DatabaseId scaled = branch("ALTER TABLE t ALTER a TYPE numeric(14, 2)");
+    DatabaseId checked = branch("ALTER TABLE t ADD g int GENERATED ALWAYS AS (a * 100) STORED, ADD CHECK (a <> 7)");
+    DatabaseId merging = branch(MERGE);
+    pair.put(PRODUCTION, "3,7,w", "4,2000000000,w");
+    pair.awaitMirror();
+    Set<TreeId> before = pair.storedTrees();
+
+    pair.branches.withholdCatchUps(() -> {
+      pair.mergeWithoutRebase(merging);
+      pair.put(PRODUCTION, "5,5000000000,v,1000000000");
+      for (DatabaseId id : List.of(plain, scaled, checked, merging)) {
+        pair.await(id);
+        assertThat(pair.feeding(id)).isEqualTo(Feeding.LIVE);
+        assertThat(pair.verify(id).differences()).isEmpty();
+      }
+    });
+    // The mirror has built only the new rows, and they replace the old.
+    assertThat(Sets.difference(pair.storedTrees(), before)).hasSize(1);
+    assertThat(pair.storedTrees()).hasSameSizeAs(before);
+    assertThat(pair.misfits(plain)).containsExactly("5 22003");
+    assertThat(pair.misfits(checked)).containsExactly("3 23514", "4 22003", "5 22003");
+    assertThat(pair.rowsByIndex(scaled, "by_b")).startsWith("5,5000000000.00,v");
+    assertThat(pair.rowsByIndex(merging, "by_ba")).startsWith("5,5000000000,v,1000000000");
+  }
+}
