@@ -73,6 +73,17 @@ public record BaseTable(
             source, sourceRows, mapping, projection, placement, new Interim(target.apply(this)));
   }
 
+  /** Returns this table with readers that give its rows as they are stored. */
+  BaseTable untranslated() {
+    return new BaseTable(
+        source,
+        sourceRows,
+        mapping,
+        null,
+        placement,
+        interim == null ? null : new Interim(target().map(BaseTable::untranslated).orElse(null)));
+  }
+
   Optional<BaseTable> target() {
     return Optional.ofNullable(interim == null ? null : interim.target());
   }

@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.model.change.RowMapping;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
@@ -52,6 +53,18 @@ final class OverlaidReader implements TableReader {
     baseRows = base.reader(this.table, trees);
   }
 
+  /** Shows the same rows of production's as another reader, as they are stored. */
+  private OverlaidReader(OverlaidReader translating) {
+    table = translating.table;
+    own = translating.own;
+    hasOwnRows = translating.hasOwnRows;
+    hidden = translating.hidden;
+    hiddenKeys = translating.hiddenKeys;
+    trees = translating.trees;
+    base = translating.base.untranslated();
+    baseRows = base.reader(table, trees);
+  }
+
   /** Opens a table as the branch shows it. */
   OverlaidReader(Branch branch, TableId table, BaseTable base, StoreReader store) {
     this(table, branch.overlay(), base, branch.baseTrees(store), store);
@@ -61,6 +74,18 @@ final class OverlaidReader implements TableReader {
   public @Nullable Bytes get(Bytes key) {
     Bytes row = hasOwnRows ? own.get(key) : null;
     return row != null ? row : productionRow(key);
+  }
+
+  @Override
+  public @Nullable Untranslated untranslated() {
+    RowMapping projection = base.projection();
+    // Only its translation tells that a row is set aside, and a finished copy has another layout.
+    return projection == null
+            || hasOwnRows
+            || base.target().filter(BaseTable::storesRows).isPresent()
+            || hasMisfits.get()
+        ? null
+        : new Untranslated(new OverlaidReader(this), projection);
   }
 
   @Override

@@ -1,17 +1,13 @@
 package io.anabranch.branching.read;
 
-import io.anabranch.model.row.Buffer;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Tables;
-import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.RowMapping;
-import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
-import io.anabranch.model.row.MappedCursor;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.schema.Index;
@@ -22,7 +18,6 @@ import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -34,9 +29,7 @@ public final class PlacedReader implements TableReader {
   private final Placement placement;
   private final Trees trees;
   private final TreeReader rows;
-  private final @Nullable RowMapping projection;
-  private final @Nullable Translator onRead;
-  private final Buffer translated = new Buffer();
+  private final @Nullable Projection onRead;
 
   /** Reads rows as they are stored or, given a projection, through it. */
   public PlacedReader(
@@ -45,8 +38,7 @@ public final class PlacedReader implements TableReader {
     this.placement = placement;
     this.trees = trees;
     rows = trees.open(placement.rows());
-    onRead = projection == null || Translator.isIdentity(projection) ? null : new Translator(projection);
-    this.projection = projection;
+    onRead = projection == null ? null : new Projection(projection);
   }
 
   public static PlacedReader of(Tables tables, TableId table, StoreReader store) {
@@ -58,13 +50,16 @@ public final class PlacedReader implements TableReader {
   @Override
   public @Nullable Bytes get(Bytes key) {
     Bytes row = rows.get(key);
-    return row == null ? null : project(row);
+    return row == null || onRead == null ? row : onRead.of(row);
   }
 
   @Override
   public RowCursor scan(KeyRange range, boolean reverse) {
-    RowCursor cursor = rows.scan(range, reverse);
-    return onRead == null ? cursor : new MappedCursor(cursor, entry -> project(entry.value()));
+    return projected(rows.scan(range, reverse));
+  }
+
+  private RowCursor projected(RowCursor stored) {
+    return onRead == null ? stored : onRead.of(stored);
   }
 
   @Override
@@ -75,9 +70,8 @@ public final class PlacedReader implements TableReader {
   /** Scans an index for the rows whose keys pass a test. */
   public RowCursor scanIndex(IndexId id, KeyRange range, boolean reverse, Predicate<Bytes> shows) {
     Index index = table.findIndex(id).orElseThrow();
-    var found =
-        new IndexedRows(index, trees.open(placement.index(id)).scan(range, reverse), rows, shows);
-    return projection == null ? found : new MappedCursor(found, entry -> project(entry.value()));
+    return projected(
+        new IndexedRows(index, trees.open(placement.index(id)).scan(range, reverse), rows, shows));
   }
 
   @Override
@@ -104,22 +98,5 @@ public final class PlacedReader implements TableReader {
     return Optional.of(
         UnindexedRows.of(
             table, index, entries, key -> shows.test(key) ? get(key) : null, range, reverse));
-  }
-
-  /** Returns null for a row that cannot be converted. It is set aside, and a guard lists it. */
-  private @Nullable Bytes project(Bytes row) {
-    try {
-      if (onRead == null) {
-        return row;
-      }
-      onRead.translate(row.array(), 0, row.length(), translated);
-      return translated.toBytes();
-    } catch (SqlException e) {
-      if (e.state() == SqlState.DATA_CORRUPTED
-          || !Fallibility.canFail(Objects.requireNonNull(projection))) {
-        throw e;
-      }
-      return null;
-    }
   }
 }

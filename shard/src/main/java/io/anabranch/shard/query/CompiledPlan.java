@@ -1,5 +1,10 @@
 package io.anabranch.shard.query;
 
+import java.util.function.UnaryOperator;
+import java.util.Map;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.change.OnRead;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Heap;
 import io.anabranch.base.LargeWork;
@@ -41,6 +46,7 @@ public final class CompiledPlan {
 
   private final Plan.Definition definition;
   private final Table table;
+  private final @Nullable RowMapping translation;
   private final Layout layout;
   private final RowCodec codec;
   private final @Nullable Source source;
@@ -60,6 +66,10 @@ public final class CompiledPlan {
   private final MemoryAccount memory = new MemoryAccount();
   private final Brevity brevity = new Brevity();
   private int scans;
+  private volatile @Nullable Restated restated;
+
+  /** This plan for the rows that a mapping reads, or null if it is better run on their translation. */
+  private record Restated(RowMapping mapping, @Nullable CompiledPlan plan) {}
 
   /** The expressions of an operation, by the part that they play. */
   private record Parts(
@@ -79,6 +89,17 @@ public final class CompiledPlan {
         List<Expr> returning,
         List<Assignment> assignments) {
       return new Parts(source, condition, returning, List.of(), List.of(), assignments);
+    }
+
+    /** Writes the expressions of a read another way. */
+    Parts map(UnaryOperator<Expr> restate) {
+      return new Parts(
+          source,
+          condition == null ? null : restate.apply(condition),
+          output.stream().map(restate).toList(),
+          keys.stream().map(restate).toList(),
+          aggregated.stream().map(restate).toList(),
+          assignments);
     }
 
     long nodes() {
@@ -132,13 +153,18 @@ public final class CompiledPlan {
   }
 
   CompiledPlan(Plan.Definition definition, TableRules rules) {
-    Parts parts = Parts.of(definition.operation());
+    this(definition, Parts.of(definition.operation()), rules.table(), rules.codec(), null);
+  }
+
+  private CompiledPlan(
+      Plan.Definition definition, Parts parts, Table table, RowCodec codec, @Nullable RowMapping translation) {
     long nodes = parts.nodes();
     this.heapBytes = nodes < MANY_NODES ? 0 : HEAP_PER_NODE * nodes;
     this.definition = definition;
-    this.table = rules.table();
-    this.layout = rules.layout();
-    this.codec = rules.codec();
+    this.table = table;
+    this.translation = translation;
+    this.layout = codec.layout();
+    this.codec = codec;
     this.source = parts.source();
     this.condition = parts.condition() == null ? null : Evaluator.filter(parts.condition(), layout);
     this.volatileCondition =
@@ -147,7 +173,7 @@ public final class CompiledPlan {
     this.outputFields =
         parts.output().stream().mapToInt(value -> RowCodec.storedField(layout, value)).toArray();
     this.assignsShardKey =
-        parts.assignments().stream().anyMatch(set -> set.column().equals(rules.table().shardKey()));
+        parts.assignments().stream().anyMatch(set -> set.column().equals(table.shardKey()));
     this.resultTypes = definition.operation().resultTypes();
     this.keys = compile(parts.keys(), layout).toArray(Evaluator[]::new);
     this.aggregated = compile(parts.aggregated(), layout);
@@ -157,6 +183,30 @@ public final class CompiledPlan {
             parts.assignments().stream()
                 .collect(
                     Collectors.toMap(Assignment::column, Assignment::value, (_, last) -> last)));
+  }
+
+  /**
+   * Returns a plan that gives this query's results from the rows that a mapping reads, and so
+   * computes only the columns that the query uses. Returns null if there is none.
+   */
+  @Nullable CompiledPlan over(RowMapping mapping) {
+    Restated known = restated;
+    if (known == null || !known.mapping().equals(mapping)) {
+      known = new Restated(mapping, restate(mapping));
+      restated = known;
+    }
+    return known.plan();
+  }
+
+  private @Nullable CompiledPlan restate(RowMapping mapping) {
+    if (heapBytes > 0 || !OnRead.suits(mapping)) {
+      return null;
+    }
+    Map<ColumnId, Expr> values = mapping.valuesById();
+    Parts parts = Parts.of(operation()).map(expr -> Exprs.substitute(expr, values));
+    return parts.nodes() < MANY_NODES
+        ? new CompiledPlan(definition, parts, table, new RowCodec(mapping.from()), mapping)
+        : null;
   }
 
   /** Counts a large plan once, for as long as scans on any of the node's shards use it. */
@@ -290,6 +340,11 @@ public final class CompiledPlan {
 
   List<Type> resultTypes() {
     return resultTypes;
+  }
+
+  /** Returns what turns the rows that it is run on into its table's, if they differ. */
+  @Nullable RowMapping translation() {
+    return translation;
   }
 
   Table table() {

@@ -1,5 +1,7 @@
 package io.anabranch.shard.query;
 
+import io.anabranch.model.change.Translator;
+import io.anabranch.model.change.RowMapping;
 import com.google.common.base.Suppliers;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
@@ -17,18 +19,25 @@ import org.jspecify.annotations.Nullable;
 final class Places {
   private final RowCodec codec;
   private final Supplier<TableRules> rules;
+  private final @Nullable Supplier<Translator> translator;
 
   Places(CompiledPlan plan) {
     codec = plan.codec();
     rules = Suppliers.memoize(() -> new TableRules(plan.table()));
+    RowMapping mapping = plan.translation();
+    translator = mapping == null ? null : Suppliers.memoize(() -> new Translator(mapping));
   }
 
   /** Returns the row's entry or key, or null if the way's ranges do not hold it. */
   @Nullable Bytes on(Rivals.Way way, Bytes row) {
     IndexId index = way.index();
     Bytes key = codec.key(row);
-    Bytes place = index == null ? key : rules.get().placeIn(index, key, row);
+    Bytes place = index == null ? key : rules.get().placeIn(index, key, inTable(row));
     return place != null && holds(way.ranges(), place) ? place : null;
+  }
+
+  private Bytes inTable(Bytes row) {
+    return translator == null ? row : translator.get().translate(row).row();
   }
 
   /** Returns a transaction's own writes as another way meets them. */

@@ -80,9 +80,14 @@ public final class Scan implements Pass {
    * candidates, with no limit, since some may not match once they are locked.
    */
   public Scan(CompiledPlan plan, Arguments arguments, TableReader table, OwnRows own) {
-    this.plan = plan;
+    TableReader.Untranslated stored =
+        plan.operation().locks() || !own.written().isEmpty() || !own.rows().isEmpty()
+            ? null
+            : table.untranslated();
+    CompiledPlan direct = stored == null ? null : plan.over(stored.mapping());
+    this.plan = direct == null ? plan : direct;
     this.arguments = arguments;
-    this.table = table;
+    this.table = stored == null || direct == null ? table : stored.rows();
     this.own = own;
     this.filters = !(arguments.begun() instanceof Begun.ByQuery);
     begin();
@@ -101,7 +106,7 @@ public final class Scan implements Pass {
         table, plan.codec(), plan.way(arguments), arguments.keys(), own, arguments.limit());
   }
 
-  /** Narrows the scan, before its first slice, to the rows that also pass a test. */
+  /** Narrows a scan that locks, before its first slice, to the rows that also pass a test. */
   public void keepOnly(Predicate<RowView> test) {
     wanted = test;
   }

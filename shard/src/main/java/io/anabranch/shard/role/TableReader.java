@@ -1,5 +1,6 @@
 package io.anabranch.shard.role;
 
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One table of one database on this shard, as committed. Rows are in the table's layout. */
 public interface TableReader {
+  /** The rows of a table as they are stored, each of which the mapping turns into one of its own. */
+  record Untranslated(TableReader rows, RowMapping mapping) {}
+
   @Nullable Bytes get(Bytes key);
 
   RowCursor scan(KeyRange range, boolean reverse);
@@ -31,6 +35,11 @@ public interface TableReader {
    * @param found whether the writer has just found a row under its key
    */
   default @Nullable Bytes sourceOf(boolean found) {
+    return null;
+  }
+
+  /** Returns the rows without their translation, if all are translated alike on each read. */
+  default @Nullable Untranslated untranslated() {
     return null;
   }
 
