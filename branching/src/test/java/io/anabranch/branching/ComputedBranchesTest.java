@@ -40,6 +40,7 @@ final class ComputedBranchesTest {
   private DatabaseId branch(String sql) {
     DatabaseId id = pair.branch();
     assertThat(pair.ddl(id, sql)).isEmpty();
+    pair.awaitBuilt(id);
     assertThat(pair.verify(id).differences()).isEmpty();
     return id;
   }
@@ -48,7 +49,7 @@ final class ComputedBranchesTest {
   void cheapRewritesStoreOnlyTheirNewIndexesAndShareThose() {
     pair.branch();
     Set<TreeId> mirror = pair.storedTrees();
-    DatabaseId scaled = branch("ALTER TABLE t ALTER a TYPE numeric(14, 2) USING a / 100.0");
+    DatabaseId scaled = branch("ALTER TABLE t ALTER a TYPE numeric(14, 2) USING a * 0.01");
     branch("ALTER TABLE t ADD g int GENERATED ALWAYS AS (a * 100) STORED");
     assertThat(pair.storedTrees()).isEqualTo(mirror);
     assertThat(pair.rowsByIndex(scaled, "by_b")).containsExactly("1,0.10,x", "2,0.20,y");
@@ -81,14 +82,16 @@ final class ComputedBranchesTest {
 
   @Test
   void aRowThatIsSetAsideMakesNoOtherADuplicate() {
-    DatabaseId id = branch("ALTER TABLE t ALTER a TYPE smallint; CREATE UNIQUE INDEX one_b ON t (b)");
-    pair.put(PRODUCTION, "3,70000,z", "4,40,z");
+    pair.ddl(PRODUCTION, "DROP TABLE t; CREATE TABLE t (s int, k int, a int, PRIMARY KEY (s, k))");
+    pair.put(PRODUCTION, "1,1,1");
+    DatabaseId id = branch("ALTER TABLE t ALTER a TYPE smallint; CREATE UNIQUE INDEX ON t (s)");
+    pair.put(PRODUCTION, "3,1,70000", "3,2,40");
     pair.await(id);
     assertThat(pair.misfits(id)).containsExactly("3 22003");
 
-    pair.put(PRODUCTION, "3,30,z");
+    pair.put(PRODUCTION, "3,1,30");
     pair.await(id);
-    assertThat(pair.misfits(id)).containsExactly("4 23505");
+    assertThat(pair.misfits(id)).containsExactly("3 23505");
   }
 
   @Test

@@ -290,6 +290,12 @@ final class ShardPair implements AutoCloseable {
         .isEqualTo(position);
   }
 
+  void awaitBuilt(DatabaseId id) {
+    until(() ->
+        ask(new BranchRequests.Inspect()).branches().stream()
+            .noneMatch(report -> report.branch().equals(id) && report.building().underWay()));
+  }
+
   BranchRequests.Feeding feeding(DatabaseId id) {
     return ask(new BranchRequests.Await(id, 0, 0)).feeding();
   }

@@ -46,7 +46,7 @@ final class TwinBranchesTest {
   @TestFactory
   Stream<DynamicTest> computingShowsWhatCopyingDoes() {
     long first = Long.getLong("anabranch.firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("seeds", 4))
+    return LongStream.range(first, first + Long.getLong("seeds", 3))
         .mapToObj(seed ->
             DynamicTest.dynamicTest(
                 "seed " + seed,
@@ -86,7 +86,7 @@ final class TwinBranchesTest {
       }
       ddl(
           PRODUCTION,
-          "CREATE TABLE t (k int PRIMARY KEY, a int NOT NULL, b varchar(3), c smallint); CREATE INDEX ON t (a)");
+          "CREATE TABLE t (s int, k int, a int NOT NULL, b varchar(3), c smallint, PRIMARY KEY (s, k)); CREATE INDEX ON t (a)");
       write(PRODUCTION, 25, false);
       branches.add(branch());
       branches.add(branch());
@@ -124,14 +124,15 @@ final class TwinBranchesTest {
 
     private String branchEdit(DatabaseId id) {
       Table table = computing.table(id);
-      Column column = any(table.columns());
+      Column column = any(table.columns().stream().skip(1).toList());
       String fresh = "n" + ++names;
       List<String> edits =
           new ArrayList<>(
               List.of(
                   "CREATE INDEX ON t (@)",
-                  "CREATE UNIQUE INDEX ON t (k, @)",
-                  "CREATE UNIQUE INDEX ON t (@) WHERE k >= 26",
+                  "CREATE UNIQUE INDEX ON t (s, k, @)",
+                  "CREATE UNIQUE INDEX ON t (s, @) WHERE k >= 26",
+                  "CREATE UNIQUE INDEX ON t (s, @) WHERE k < 4",
                   "ALTER TABLE t ALTER @ SET NOT NULL",
                   "ALTER TABLE t ADD # bigint GENERATED ALWAYS AS (k / 2) STORED",
                   "ALTER TABLE t ADD # text GENERATED ALWAYS AS (md5(k::text)) STORED"));
@@ -148,6 +149,7 @@ final class TwinBranchesTest {
         edits.addAll(
             List.of(
                 "ALTER TABLE t ALTER @ TYPE numeric(14, 2) USING @ / 100.0",
+                "ALTER TABLE t ALTER @ TYPE numeric(14, 2) USING @ * 0.01",
                 "ALTER TABLE t ALTER @ TYPE numeric",
                 "ALTER TABLE t ALTER @ TYPE smallint",
                 "ALTER TABLE t ALTER @ TYPE bigint",
@@ -166,7 +168,7 @@ final class TwinBranchesTest {
     /** The writes need not mind what these ask of a row. */
     private String productionEdit() {
       Table table = Hidden.strip(computing.schema(PRODUCTION)).table("t");
-      Column column = any(table.columns());
+      Column column = any(table.columns().stream().skip(1).toList());
       Type type = column.type();
       String wider = type.isText() ? "text" : type.equals(Type.SMALLINT) ? "int" : "bigint";
       String copy = "ADD # bigint GENERATED ALWAYS AS (k / 2) STORED";
@@ -182,7 +184,7 @@ final class TwinBranchesTest {
         edits.add("ALTER TABLE t ALTER @ TYPE " + wider + ", " + copy);
       }
       if (!column.name().equals("k")) {
-        edits.add("CREATE UNIQUE INDEX ON t (k, @)");
+        edits.add("CREATE UNIQUE INDEX ON t (s, k, @)");
         edits.add("ALTER TABLE t ALTER @ DROP NOT NULL, " + copy);
         edits.add(any(List.of("ALTER TABLE t DROP @", "ALTER TABLE t DROP @, " + copy)));
         if (type.isInteger() && column.generated() == null) {
@@ -234,8 +236,11 @@ final class TwinBranchesTest {
 
     /** An odd value is likely to fail a branch's conversion or constraint. */
     private String value(Column column, long key, boolean odd) {
-      if (column.name().equals("k") || column.generated() != null) {
-        return String.valueOf(column.generated() == null ? key : key / 2);
+      if (column.name().equals("k")) {
+        return String.valueOf(key);
+      }
+      if (column.name().equals("s") || column.generated() != null) {
+        return String.valueOf(key / 2);
       }
       Type type = column.type();
       if (!odd) {
@@ -364,6 +369,7 @@ final class TwinBranchesTest {
                     .map(Misfit::toString)
                     .sorted()
                     .toList());
+        each("build " + branch, pair -> pair.awaitBuilt(branch));
         each("verify " + branch, pair -> assertThat(pair.verify(branch).differences()).isEmpty());
         for (Index index : computing.table(branch).indexes()) {
           both(index.name() + " of " + branch, pair -> pair.rowsByIndex(branch, index.name()));

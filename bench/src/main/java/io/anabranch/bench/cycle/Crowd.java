@@ -51,7 +51,7 @@ public final class Crowd implements AutoCloseable {
   /** No two branches compute the same, and all read the column that the cycle merges. */
   private static final List<String> REWRITES =
       List.of(
-          "ALTER TABLE %s DROP COLUMN IF EXISTS tax_cents, ALTER COLUMN amount_cents TYPE numeric(14, 2) USING amount_cents / %d.0",
+          "ALTER TABLE %s DROP COLUMN IF EXISTS tax_cents, ALTER COLUMN amount_cents TYPE numeric(14, 2) USING amount_cents * 0.%d",
           "ALTER TABLE %s ADD COLUMN share_cents int GENERATED ALWAYS AS (amount_cents / %d) STORED",
           "ALTER TABLE %s ADD COLUMN gross_cents bigint GENERATED ALWAYS AS (amount_cents::bigint * %d) STORED",
           "ALTER TABLE %s ADD COLUMN tier text GENERATED ALWAYS AS (CASE WHEN amount_cents > %d000 THEN upper(status) END) STORED");

@@ -26,9 +26,6 @@ public final class OnRead {
           "+",
           "-",
           "*",
-          "/",
-          "%",
-          "mod",
           "abs",
           "round",
           "trunc",
@@ -43,6 +40,9 @@ public final class OnRead {
           "char_length",
           "btrim",
           "||");
+
+  /** Dividing a {@code numeric} takes as long as all the rest of a scan. */
+  private static final Set<String> DIVISIONS = Set.of("/", "%", "mod");
 
   private OnRead() {}
 
@@ -72,6 +72,7 @@ public final class OnRead {
     return switch (step) {
       case Expr.Constant constant ->
           constant.value() == null || constant.value().length() <= MOST_BYTES;
+      case Expr.Call call when DIVISIONS.contains(call.function()) -> call.type().size() > 0;
       case Expr.Call call -> FUNCTIONS.contains(call.function()) && hasPlainTypes(call);
       case Expr.Cast _, Expr.ExactCast _, Expr.Compare _, Expr.In _ -> hasPlainTypes(step);
       case Expr.ColumnRef _,
