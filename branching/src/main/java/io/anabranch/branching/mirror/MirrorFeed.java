@@ -1,5 +1,6 @@
 package io.anabranch.branching.mirror;
 
+import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.OnRead;
@@ -202,11 +203,16 @@ final class MirrorFeed {
   private Tables.Keeping keeping(SchemaChange change) {
     boolean needsOldRows =
         data.branches().anyMatch(branch -> !branch.anchor().computesOnRead())
-            || change.tables().stream()
-                .anyMatch(table ->
-                    table instanceof TableChange.Altered altered
-                        && change.inverseOf(altered).filter(back -> !OnRead.suits(back.rows())).isPresent());
+            || change.tables().stream().anyMatch(table -> isCostlyToUndo(change, table));
     return needsOldRows ? Tables.Keeping.NO_INDEX : Tables.Keeping.ANY_INDEX;
+  }
+
+  /** A table that is hidden or shown again is one that clients see dropped or created. */
+  private static boolean isCostlyToUndo(SchemaChange change, TableChange table) {
+    return table instanceof TableChange.Altered altered
+        && !Hidden.is(altered.before())
+        && !Hidden.is(altered.after())
+        && change.inverseOf(altered).filter(back -> !OnRead.suits(back.rows())).isPresent();
   }
 
   /**
