@@ -131,6 +131,8 @@ record Tables(String prefix, int accounts, boolean large, boolean bulk) {
             "CREATE UNIQUE INDEX IF NOT EXISTS @by_amount_%d ON @accounts (amount, %s, account)"
                 .formatted(next, next % 2 == 0 ? "version" : "balance"),
             "DROP INDEX IF EXISTS @by_amount_%d".formatted(old),
+            // A branch builds this after the statement has returned, which some faults aim at.
+            "CREATE INDEX IF NOT EXISTS @by_stamp_%d ON @entries (stamp)".formatted(next),
             // Large commits and slow COPYs then cross the swap of their own tables.
             bulk ? "ALTER TABLE @bulk ALTER last TYPE " + width + copied("id", next) : "",
             bulk
