@@ -28,7 +28,9 @@ final class ComputedBranchesTest {
   void start(@TempDir Path folder) {
     pair = new ShardPair(folder);
     pair.deferBuilds();
-    pair.ddl(PRODUCTION, "CREATE TABLE t (k int PRIMARY KEY, a int, b text); CREATE INDEX by_b ON t (b)");
+    pair.ddl(
+        PRODUCTION,
+        "CREATE TABLE t (k int PRIMARY KEY, a int, b text); CREATE INDEX by_b ON t (b)");
     pair.put(PRODUCTION, "1,10,x", "2,20,y");
   }
 
@@ -54,7 +56,8 @@ final class ComputedBranchesTest {
     assertThat(pair.storedTrees()).isEqualTo(mirror);
     assertThat(pair.rowsByIndex(scaled, "by_b")).containsExactly("1,0.10,x", "2,0.20,y");
 
-    String indexed = "ALTER TABLE t ADD @ int GENERATED ALWAYS AS (a / 5) STORED; CREATE INDEX ON t (@)";
+    String indexed =
+        "ALTER TABLE t ADD @ int GENERATED ALWAYS AS (a / 5) STORED; CREATE INDEX ON t (@)";
     branch(indexed.replace("@", "fifth"));
     branch(indexed.replace("@", "tax"));
     assertThat(Sets.difference(pair.storedTrees(), mirror)).hasSize(1);
@@ -62,7 +65,8 @@ final class ComputedBranchesTest {
 
   @Test
   void equalCostlyColumnsShareACopyAlsoAcrossAMerge() {
-    String sql = "ALTER TABLE t ADD @ text GENERATED ALWAYS AS (substr(md5(b), 1, 2)) STORED; CREATE INDEX by_hash ON t (@)";
+    String sql =
+        "ALTER TABLE t ADD @ text GENERATED ALWAYS AS (substr(md5(b), 1, 2)) STORED; CREATE INDEX by_hash ON t (@)";
     DatabaseId first = branch(sql.replace("@", "hash"));
     pair.until(() -> pair.storedTrees().size() == 5);
     DatabaseId second = branch(sql.replace("@", "digest"));
@@ -98,7 +102,8 @@ final class ComputedBranchesTest {
   void aMergeHoldsNoBranchAndLeavesNoCopyOfTheOldRows() {
     DatabaseId plain = pair.branch();
     DatabaseId scaled = branch("ALTER TABLE t ALTER a TYPE numeric(14, 2)");
-    DatabaseId checked = branch("ALTER TABLE t ADD g int GENERATED ALWAYS AS (a * 100) STORED, ADD CHECK (a <> 7)");
+    DatabaseId checked =
+        branch("ALTER TABLE t ADD g int GENERATED ALWAYS AS (a * 100) STORED, ADD CHECK (a <> 7)");
     DatabaseId merging = branch(MERGE);
     pair.put(PRODUCTION, "3,7,w", "4,2000000000,w");
     pair.awaitMirror();

@@ -1,6 +1,5 @@
 package io.anabranch.branching;
 
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
@@ -45,6 +44,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -181,7 +181,8 @@ final class ShardPair implements AutoCloseable {
     if (copies) {
       copiers.add(id);
     }
-    assertThat(change(id, SchemaChange.NONE, anchor(id, history.size(), SchemaChange.NONE))).isEmpty();
+    assertThat(change(id, SchemaChange.NONE, anchor(id, history.size(), SchemaChange.NONE)))
+        .isEmpty();
   }
 
   private SwitchPlan.Anchor anchor(DatabaseId id, long version, SchemaChange edits) {
@@ -384,8 +385,7 @@ final class ShardPair implements AutoCloseable {
   /** Returns the rows that refused the rebase. */
   List<Misfit> tryRebase(DatabaseId id) {
     MergeResult merged = diff(id);
-    return change(
-        id, merged.forBranch(), anchor(id, history.size(), merged.forProduction()));
+    return change(id, merged.forBranch(), anchor(id, history.size(), merged.forProduction()));
   }
 
   /** Tries a rebase as the catalog does unasked, which must meet no own write in table t. */
@@ -469,9 +469,9 @@ final class ShardPair implements AutoCloseable {
     SwitchPlan.Anchor anchor = anchors.get(id);
     int version = (int) anchor.productionVersion();
     return ThreeWayMerge.merge(
-            net(history.subList(0, version)).applyTo(Schema.EMPTY),
-            net(history.subList(version, history.size())),
-            anchor.edits());
+        net(history.subList(0, version)).applyTo(Schema.EMPTY),
+        net(history.subList(version, history.size())),
+        anchor.edits());
   }
 
   private static SchemaChange net(List<SchemaChange> changes) {

@@ -1,11 +1,11 @@
 package io.anabranch.branching;
 
-import io.anabranch.branching.placement.Tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableWork;
 import io.anabranch.sql.edit.EditContext;
@@ -78,7 +78,9 @@ final class TableWorkTest {
   private SchemaChange begin(String sql) {
     var context = new EditContext(ids::incrementAndGet, Instant.EPOCH, 1);
     SchemaChange change = SchemaEditor.apply(tables.current().schema(), sql, context).change();
-    tables = tables.begin(new LogEvent.BuildStarted(change, null, true), draft, Tables.Keeping.OWN_INDEXES);
+    tables =
+        tables.begin(
+            new LogEvent.BuildStarted(change, null, true), draft, Tables.Keeping.OWN_INDEXES);
     return change;
   }
 }

@@ -178,7 +178,8 @@ final class TwinBranchesTest {
                   "ALTER TABLE t " + copy,
                   "CREATE INDEX ON t (@)",
                   "ALTER TABLE t ADD # smallint NOT NULL DEFAULT 3"));
-      if (type.kind() != Type.Kind.NUMERIC && (!column.name().equals("k") || random.nextInt(4) == 0)) {
+      if (type.kind() != Type.Kind.NUMERIC
+          && (!column.name().equals("k") || random.nextInt(4) == 0)) {
         edits.add("ALTER TABLE t ALTER @ TYPE " + wider);
         edits.add("ALTER TABLE t ALTER @ TYPE " + wider + ", " + copy);
         edits.add("ALTER TABLE t ALTER @ TYPE " + wider + ", " + copy);
@@ -309,7 +310,8 @@ final class TwinBranchesTest {
             return List.of();
           };
       // Only a gateway knows what to write to a hidden column.
-      if (!sql.contains("DROP") && both("merge " + sql, pair -> refusal(() -> merge.apply(pair))).isEmpty()) {
+      if (!sql.contains("DROP")
+          && both("merge " + sql, pair -> refusal(() -> merge.apply(pair))).isEmpty()) {
         DatabaseId branch = any(branches);
         ddl(branch, branchEdit(branch));
         if (random.nextBoolean()) {

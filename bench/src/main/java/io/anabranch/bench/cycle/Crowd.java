@@ -1,12 +1,11 @@
 package io.anabranch.bench.cycle;
 
-import io.anabranch.bench.workload.Charge;
-import java.util.Objects;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.anabranch.api.BranchState;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.bench.cycle.Timeline.Role;
+import io.anabranch.bench.workload.Charge;
 import io.anabranch.bench.workload.Database;
 import io.anabranch.bench.workload.Dataset;
 import io.anabranch.bench.workload.LatencyLog;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Other people's branches, each with its own edit, kept live beside the cycle's. */
@@ -76,7 +76,10 @@ public final class Crowd implements AutoCloseable {
     this.sideTables = sideTables;
   }
 
-  /** Adds branches with a light edit each. Then each rewrites the large table, and some a side table. */
+  /**
+   * Adds branches with a light edit each. Then each rewrites the large table, and some a side
+   * table.
+   */
   void gather(int count, Duration watch, LatencyLog log) {
     double withOne = watch("1 branch", watch);
     noteDisk();

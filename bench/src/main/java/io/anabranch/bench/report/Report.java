@@ -155,7 +155,7 @@ public record Report(
             crowd.diskWithOne() / 1_000_000,
             crowd.diskWithLight() / 1_000_000,
             crowd.diskWithAll() / 1_000_000,
- crowd.feedChangesPerSecond())
+            crowd.feedChangesPerSecond())
         + (cores == null
             ? ""
             : String.format(

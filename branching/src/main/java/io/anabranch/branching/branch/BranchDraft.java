@@ -1,9 +1,5 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.model.change.InPlace;
-import io.anabranch.model.schema.ColumnId;
-import io.anabranch.model.change.RowMapping;
-import java.util.function.BiFunction;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.anabranch.branching.legacy.OldRules;
@@ -11,8 +7,11 @@ import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
+import io.anabranch.model.change.InPlace;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -498,7 +498,9 @@ public final class BranchDraft {
         overlay.rows().schema(),
         (table, present) ->
             present.building(interim ->
-                isOutdatedBy(change, table, interim) ? null : planner.built(anchor, table, interim)));
+                isOutdatedBy(change, table, interim)
+                    ? null
+                    : planner.built(anchor, table, interim)));
   }
 
   private Base withoutTargets(Base base) {

@@ -24,7 +24,12 @@ import java.util.Set;
  * @param complete the trees that follow the mirror and were in use before the command
  */
 public record ChangeContext(
-    Batch batch, Store store, ForestDraft draft, History history, Set<TreeId> complete, Claims claims) {
+    Batch batch,
+    Store store,
+    ForestDraft draft,
+    History history,
+    Set<TreeId> complete,
+    Claims claims) {
   /** Plans a base over production's tables and some pins, keeping some of an earlier base. */
   Optional<Base> plan(
       TablePlanner planner,

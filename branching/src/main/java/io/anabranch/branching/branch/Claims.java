@@ -18,7 +18,9 @@ public final class Claims {
     settled.addAll(trees);
   }
 
-  /** Notes trees that have passed to production's new rows, so that the old ones cannot have them. */
+  /**
+   * Notes trees that have passed to production's new rows, so that the old ones cannot have them.
+   */
   public void take(Set<TreeId> trees) {
     taken.addAll(trees);
   }

@@ -60,7 +60,8 @@ final class ComputedTable {
 
   TreeDef.Entries entries(Index index) {
     TreeDef.Entries all = unfiltered(index);
-    List<Expr> converts = filters(index).stream().map(this::value).map(Fallibility::evaluates).toList();
+    List<Expr> converts =
+        filters(index).stream().map(this::value).map(Fallibility::evaluates).toList();
     if (converts.isEmpty()) {
       return all;
     }

@@ -1,11 +1,11 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.model.change.RowMapping;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.branching.read.Trees;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.row.JoinedCursor;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.MappedCursor;

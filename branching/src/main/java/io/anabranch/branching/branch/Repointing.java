@@ -1,6 +1,5 @@
 package io.anabranch.branching.branch;
 
-import java.util.function.BiFunction;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.RowMapping;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 

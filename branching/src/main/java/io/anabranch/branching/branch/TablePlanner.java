@@ -1,11 +1,10 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.model.change.OnRead;
-import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Placer;
 import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.InPlace;
+import io.anabranch.model.change.OnRead;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
@@ -14,6 +13,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param known the trees among which it looks for an equal copy
  * @param keepsRows whether a table whose change is {@link InPlace} reads its source's rows
  */
-record TablePlanner(Placer placer, Set<TreeId> complete, Map<TreeId, TreeDef> known, boolean keepsRows) {
+record TablePlanner(
+    Placer placer, Set<TreeId> complete, Map<TreeId, TreeDef> known, boolean keepsRows) {
   /** A table as the branch has it before an edit. */
   record Present(Table table, BaseTable base) {}
 

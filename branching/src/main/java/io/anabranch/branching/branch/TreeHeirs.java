@@ -1,6 +1,5 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.model.schema.Layout;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.PackedRules;
@@ -13,6 +12,7 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
@@ -165,7 +165,8 @@ final class TreeHeirs {
     ColumnId column =
         table.layout().fields().stream()
             .map(Layout.Field::id)
-            .filter(id -> Placer.evaluation(wanted.sourceRows(), after.value(id)).equals(definition))
+            .filter(
+                id -> Placer.evaluation(wanted.sourceRows(), after.value(id)).equals(definition))
             .findFirst()
             .orElseThrow();
     Expr value = before.value(column);

@@ -1,10 +1,10 @@
 package io.anabranch.branching.feed;
 
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.base.budget.Turns;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;

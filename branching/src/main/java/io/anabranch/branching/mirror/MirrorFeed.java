@@ -1,10 +1,5 @@
 package io.anabranch.branching.mirror;
 
-import io.anabranch.model.schema.Hidden;
-import io.anabranch.model.change.TableChange;
-import io.anabranch.model.change.SchemaChange;
-import io.anabranch.model.change.OnRead;
-import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.log.LogEntry;
@@ -12,7 +7,12 @@ import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
+import io.anabranch.model.change.OnRead;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Hidden;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.txn.FeedDeletes;
 import io.anabranch.store.Batch;
 import io.anabranch.store.LogExtent;
@@ -232,7 +232,11 @@ final class MirrorFeed {
             || (!entry.isOpen() && branch.pending() != null)
             || branch.anchor().productionVersion() != mirror.schema().version())) {
       // The orders that start a branch closed are those of the releases that take shortcuts.
-      branch = BranchDraft.unedited(reshaping.context(), mirror, SwitchPlan.Anchor.unedited(mirror.schema().version(), entry.closed(), computes));
+      branch =
+          BranchDraft.unedited(
+              reshaping.context(),
+              mirror,
+              SwitchPlan.Anchor.unedited(mirror.schema().version(), entry.closed(), computes));
     }
     reshaping.edit(
         (branch == null ? entry : entry.with(branch)).withoutOrder(),

@@ -104,7 +104,8 @@ public final class MirrorMachine {
       case MirrorCommand.BeginParts begin -> feed.beginParts(batch, begin);
       case MirrorCommand.ApplyPart part -> feed.applyPart(batch, part);
       case MirrorCommand.EndParts end -> feed.endParts(batch, end);
-      case MirrorCommand.ApplyEvent(Bytes entry, Boolean computes) -> feed.applyEvent(batch, new LogEntry(entry), computes);
+      case MirrorCommand.ApplyEvent(Bytes entry, Boolean computes) ->
+          feed.applyEvent(batch, new LogEntry(entry), computes);
       case MirrorCommand.CaughtUp caughtUp -> {
         if (isAwaited(caughtUp)) {
           edit(batch, caughtUp.branch(), BranchDraft::caughtUp);

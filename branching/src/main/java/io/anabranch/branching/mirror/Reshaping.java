@@ -1,11 +1,10 @@
 package io.anabranch.branching.mirror;
 
-import io.anabranch.branching.branch.Claims;
-import java.util.Comparator;
 import io.anabranch.base.LargeWork;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.branch.ChangeContext;
+import io.anabranch.branching.branch.Claims;
 import io.anabranch.branching.legacy.KeyConversion;
 import io.anabranch.branching.legacy.OldRules;
 import io.anabranch.branching.log.LogTail;
@@ -17,6 +16,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.store.Batch;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeId;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

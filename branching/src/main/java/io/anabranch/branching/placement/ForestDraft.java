@@ -1,11 +1,11 @@
 package io.anabranch.branching.placement;
 
-import java.util.Collections;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.Forest;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

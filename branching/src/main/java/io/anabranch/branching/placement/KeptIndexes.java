@@ -1,6 +1,5 @@
 package io.anabranch.branching.placement;
 
-import java.util.Collection;
 import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
@@ -9,6 +8,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +33,8 @@ final class KeptIndexes {
   /** A column and its copy can differ after the swap, so a tree is kept for one definition only. */
   private final Map<TreeId, TreeDef.Entries> keptFor = new HashMap<>();
 
-  KeptIndexes(ForestDraft draft, Collection<TreeId> candidates, TreeId oldRows, RowMapping mapping) {
+  KeptIndexes(
+      ForestDraft draft, Collection<TreeId> candidates, TreeId oldRows, RowMapping mapping) {
     this.draft = draft;
     this.candidates = candidates;
     this.oldRows = oldRows;

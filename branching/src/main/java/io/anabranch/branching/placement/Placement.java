@@ -29,7 +29,9 @@ public record Placement(
   public record Guard(TreeId tree, SqlState state, String reason) {
     static final String TRIAL = "an expression is tried";
 
-    /** Returns whether it only tries a value that cannot fail, so that no statement waits for it. */
+    /**
+     * Returns whether it only tries a value that cannot fail, so that no statement waits for it.
+     */
     public boolean isTrial() {
       return reason.equals(TRIAL);
     }

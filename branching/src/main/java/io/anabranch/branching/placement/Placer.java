@@ -106,7 +106,9 @@ public final class Placer {
     return Fallibility.canFail(value) ? Optional.of(evaluates(rows, value)) : Optional.empty();
   }
 
-  /** Returns a guard that computes an expression of every row, and lists those on which it fails. */
+  /**
+   * Returns a guard that computes an expression of every row, and lists those on which it fails.
+   */
   public Placement.Guard evaluates(TreeId rows, Expr value) {
     return new Placement.Guard(
         derive.apply(evaluation(rows, value)),

@@ -1,7 +1,5 @@
 package io.anabranch.branching.placement;
 
-import io.anabranch.store.TreeDef;
-import io.anabranch.store.Forest;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -9,7 +7,9 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.store.Forest;
 import io.anabranch.store.RootWriter;
+import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -97,8 +97,7 @@ public record ProductionTables(
   public ProductionTables begin(
       LogEvent.BuildStarted started, ForestDraft draft, Tables.Keeping keeping) {
     Tables after =
-        current.shadow(
-            draft, started.change(), keeping, Boolean.TRUE.equals(started.keepsRows()));
+        current.shadow(draft, started.change(), keeping, Boolean.TRUE.equals(started.keepsRows()));
     List<Shadow> all = shadowsBut(started.switchId());
     all.add(new Shadow(started.change(), after, started.switchId()).withoutOtherTables());
     return with(current, all);

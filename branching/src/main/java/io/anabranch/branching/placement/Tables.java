@@ -101,11 +101,16 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
   private Placement stored(ForestDraft draft, TableChange.Altered change, Keeping keeping) {
     Placement source = placement(change.id());
     RowMapping rows = change.rows();
-    return new Placer(keeping == Keeping.NO_INDEX ? draft::derive : new KeptIndexes(draft, candidates(draft, source, keeping), source.rows(), rows)::derive)
+    return new Placer(
+            keeping == Keeping.NO_INDEX
+                ? draft::derive
+                : new KeptIndexes(draft, candidates(draft, source, keeping), source.rows(), rows)
+                    ::derive)
         .stored(change.before(), source.rows(), change.after(), rows);
   }
 
-  private static Collection<TreeId> candidates(ForestDraft draft, Placement source, Keeping keeping) {
+  private static Collection<TreeId> candidates(
+      ForestDraft draft, Placement source, Keeping keeping) {
     return keeping == Keeping.OWN_INDEXES
         ? source.indexes().values()
         : Maps.filterValues(

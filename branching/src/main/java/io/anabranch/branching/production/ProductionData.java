@@ -1,6 +1,5 @@
 package io.anabranch.branching.production;
 
-import io.anabranch.branching.placement.Tables;
 import com.google.common.collect.Sets;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.base.Bytes;
@@ -13,6 +12,7 @@ import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.KeptTrees;
 import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.support.MetaKey;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
@@ -88,7 +88,8 @@ final class ProductionData {
 
     ProductionTables applyTo(ProductionTables tables, ForestDraft draft) {
       return event instanceof LogEvent.BuildStarted started
-          ? tables.begin(started, draft, keepsIndexes ? Tables.Keeping.OWN_INDEXES : Tables.Keeping.NO_INDEX)
+          ? tables.begin(
+              started, draft, keepsIndexes ? Tables.Keeping.OWN_INDEXES : Tables.Keeping.NO_INDEX)
           : tables.after(event, draft);
     }
   }

@@ -1,8 +1,6 @@
 package io.anabranch.branching.read;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.RowMapping;

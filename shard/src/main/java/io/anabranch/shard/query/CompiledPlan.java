@@ -1,13 +1,10 @@
 package io.anabranch.shard.query;
 
-import java.util.function.UnaryOperator;
-import java.util.Map;
-import io.anabranch.model.schema.ColumnId;
-import io.anabranch.model.change.OnRead;
-import io.anabranch.model.change.RowMapping;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Heap;
 import io.anabranch.base.LargeWork;
+import io.anabranch.model.change.OnRead;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -18,6 +15,7 @@ import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.RowFormat;
 import io.anabranch.model.row.RowLimits;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
@@ -33,7 +31,9 @@ import io.anabranch.protocol.sql.Rivals;
 import io.anabranch.protocol.sql.Tuple;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,9 @@ public final class CompiledPlan {
   private int scans;
   private volatile @Nullable Restated restated;
 
-  /** This plan for the rows that a mapping reads, or null if it is better run on their translation. */
+  /**
+   * This plan for the rows that a mapping reads, or null if it is better run on their translation.
+   */
   private record Restated(RowMapping mapping, @Nullable CompiledPlan plan) {}
 
   /** The expressions of an operation, by the part that they play. */
@@ -157,7 +159,11 @@ public final class CompiledPlan {
   }
 
   private CompiledPlan(
-      Plan.Definition definition, Parts parts, Table table, RowCodec codec, @Nullable RowMapping translation) {
+      Plan.Definition definition,
+      Parts parts,
+      Table table,
+      RowCodec codec,
+      @Nullable RowMapping translation) {
     long nodes = parts.nodes();
     this.heapBytes = nodes < MANY_NODES ? 0 : HEAP_PER_NODE * nodes;
     this.definition = definition;

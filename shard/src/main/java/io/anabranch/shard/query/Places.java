@@ -1,9 +1,9 @@
 package io.anabranch.shard.query;
 
-import io.anabranch.model.change.Translator;
-import io.anabranch.model.change.RowMapping;
 import com.google.common.base.Suppliers;
 import io.anabranch.base.Bytes;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.IndexId;

@@ -1,7 +1,7 @@
 package io.anabranch.shard.role;
 
-import io.anabranch.model.change.RowMapping;
 import io.anabranch.base.Bytes;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.IndexId;
@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One table of one database on this shard, as committed. Rows are in the table's layout. */
 public interface TableReader {
-  /** The rows of a table as they are stored, each of which the mapping turns into one of its own. */
+  /**
+   * The rows of a table as they are stored, each of which the mapping turns into one of its own.
+   */
   record Untranslated(TableReader rows, RowMapping mapping) {}
 
   @Nullable Bytes get(Bytes key);

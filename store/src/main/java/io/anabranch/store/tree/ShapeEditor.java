@@ -1,9 +1,9 @@
 package io.anabranch.store.tree;
 
-import io.anabranch.model.change.Fallibility;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.row.Slots;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.Forest;
