@@ -78,6 +78,14 @@ class IndexChoiceTest {
       compare(PRODUCTION, theirs);
       cluster.kill(cluster.leader(PRODUCTION, 0));
       compare(PRODUCTION, theirs);
+
+      // Such a branch runs its queries on production's rows, whose values differ from its own.
+      String rewrite =
+          "ALTER TABLE bills ALTER day TYPE int USING 364 - day, ALTER cents TYPE bigint USING 1008 - cents, ALTER carrier TYPE smallint";
+      execute(theirs, rewrite);
+      cluster.ok("branch", "create", "computed");
+      cluster.execute("computed", rewrite);
+      compare("computed", theirs);
     }
   }
 
