@@ -8,8 +8,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -36,10 +34,7 @@ public final class SystemScheduler implements Scheduler {
   private final BorrowedTime borrowed = new BorrowedTime(System.nanoTime());
   private final ScheduledThreadPoolExecutor timers = singleThread("timers");
   private final ThreadPoolExecutor pool = pool("offload-", OFFLOAD_THREADS);
-
-  /** This kind of pool wakes the thread that worked last, whose memory the processor still has. */
-  private final ForkJoinPool readers =
-      new ForkJoinPool(READ_THREADS, SystemScheduler::reader, null, true);
+  private final ThreadPoolExecutor readers = pool("read-", READ_THREADS);
 
   private final Supplier<Budget> budget =
       Suppliers.memoize(() ->
@@ -162,12 +157,6 @@ public final class SystemScheduler implements Scheduler {
             () -> due.complete(null), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
     due.whenComplete((_, _) -> timer.cancel(false));
     return due;
-  }
-
-  private static ForkJoinWorkerThread reader(ForkJoinPool pool) {
-    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-    thread.setName("read-" + thread.threadId());
-    return thread;
   }
 
   private static ThreadPoolExecutor pool(String name, int threads) {

@@ -357,7 +357,7 @@ final class RunningStatement extends RunningStep {
         transactions.locks().releaseLatest(transaction, locksBeforeItem);
       }
     } catch (Miss miss) {
-      after(term.fetchBrief(withNextRows(miss, rows)), _ -> workOnItems());
+      after(term.fetch(withNextRows(miss, rows)), _ -> workOnItems());
       return false;
     } catch (CostlyRows.TooCostly costly) {
       after(term.onLoop(reads.compute(statement.database(), costly)), _ -> workOnItems());

@@ -243,13 +243,6 @@ public final class ShardTerm {
     return onLoop(shard.store().reads().fetch(misses));
   }
 
-  /** Like {@link #fetch}, if the work is {@linkplain Loop#executeBrief brief}. */
-  public CompletableFuture<Void> fetchBrief(List<Miss> misses) {
-    var here = new CompletableFuture<Void>();
-    shard.store().reads().fetch(misses).thenRun(() -> laterBrief(() -> here.complete(null)));
-    return here;
-  }
-
   /** Sends a request to the leader of a shard of this cluster. */
   public <R> CompletableFuture<R> call(int to, Request<R> request, Duration patience) {
 
