@@ -44,7 +44,7 @@ They were switched inside one cluster, whose replicas had *one* core each, at 7,
 
 ## What is left
 
-**The 300 ms are not shown to be met.** With both changes, a leader on two cores went through three merges at 7,400 a second of 12,300 with 370, 265 and 242 ms. Its followers shared two cores with the load, so they built last, and the longer wait played no part.
+**The 300 ms are not shown to be met.** With both changes, a leader on two cores went through two merges at 7,400 a second of 12,300 with 370 and 265 ms. Its followers shared two cores with the load, so they built last, and the longer wait played no part.
 The quiet run was not repeated with it.
 
 A saturated leader on one core served about 8,000 operations a second in a merge, and 12,200 outside one. A merge adds a before-image to each write, and then a second schema, and the optimizing compiler waited for the core for up to 12 s. So 60% of the capacity outside a merge is 90% of that inside one.

@@ -57,4 +57,13 @@ A profile of the real machines showed what a small table had hidden. There the s
 - A read from the page cache that took over 100 µs paid no wait off. Where threads wake on cold caches that may be most of them, and a store would stay cold. It now pays 100 µs.
 - A log's last entries are in a ring. Their tree was over 1% of a leader and 3% of a follower there.
 
-None of the four was timed in a cluster.
+They were timed in a cluster only together, and with that day's other work. Two shards of one replica ran side by side, each with 600,000 rows of 800 bytes in a node of 768 MB, under 900 updates a second on uniform keys. Part of their files was dropped from the page cache twice a second.
+Both sums were right. These are the µs of the network's, the loop's, the readers' and the log's threads, in windows of 7 s.
+
+| share dropped each time | before | now |
+| --- | --- | --- |
+| half | 894, 765, 927 | 814, 705, 838 |
+| 3% | 1,000, 950, 728 | 909, 849, 660 |
+
+So a write to a cold store costs 8 to 11% less. The readers' threads still take a fifth of it. Two more changes were tried together, in "Go on with a statement on the thread that fetched its row": that, and a pool that wakes the thread that worked last.
+They took 575, 573 and 578 µs to 563, 548 and 561, and nothing off a saturated shard, so they were reverted. In a fourth window, 550 against 450, only the later store had stopped being cold.
