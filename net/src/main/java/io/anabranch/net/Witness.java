@@ -10,11 +10,11 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class Witness {
   private final AtomicReference<Mark> latest = new AtomicReference<>(Mark.START);
 
-  Mark latest() {
+  public Mark latest() {
     return Objects.requireNonNull(latest.get());
   }
 
-  void saw(Mark mark) {
+  public void saw(Mark mark) {
     latest.accumulateAndGet(mark, (known, shown) -> shown.isAfter(known) ? shown : known);
   }
 }

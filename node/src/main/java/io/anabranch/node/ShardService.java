@@ -21,6 +21,7 @@ import io.anabranch.net.layout.ShardLayout;
 import io.anabranch.node.warm.WarmUp;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftTuning;
+import io.anabranch.raft.ReadSharing;
 import io.anabranch.shard.HeldReplicas;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
@@ -44,6 +45,11 @@ record ShardService(
     NodeId self, HeldReplicas held, WarmUp warmUp, Storage storage, Scheduler scheduler)
     implements Service {
   private static final Duration LONGEST_LOG_AGE = Duration.ofDays(1);
+
+  /** The fault checker has followers share reads under its light load. */
+  private static final ReadSharing READ_SHARING =
+      ReadSharing.valueOf(System.getProperty("anabranch.readSharing", "UNDER_LOAD"));
+
   private static final Duration PREFERENCE_LIFE = Duration.ofSeconds(1);
 
   static Service start(NodeRuntime node) throws IOException {
@@ -147,7 +153,7 @@ record ShardService(
             Suppliers.memoizeWithExpiration(() -> preferredLeader(node, shard), PREFERENCE_LIFE),
             () -> node.layout().get().mustHaveData(kind, shard),
             () -> node.layout().get().catalog(),
-            RaftTuning.DEFAULT,
+            RaftTuning.DEFAULT.with(READ_SHARING),
             StagingLimits.DEFAULT);
     return HeldReplicas.refuseForgotten(
         ShardServer.start(

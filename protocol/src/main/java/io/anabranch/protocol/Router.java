@@ -36,6 +36,7 @@ public final class Router {
   private final Transport transport;
   private final Scheduler scheduler;
   private final List<Route> routes = new ArrayList<>();
+  private final List<Readers> readers = new ArrayList<>();
   private final CompletableFuture<String> historyLost = new CompletableFuture<>();
 
   /** Takes the replicas of each shard, by shard number, and follows them if that is a view. */
@@ -54,6 +55,8 @@ public final class Router {
     var rounds = new Rounds(scheduler);
     for (int shard = 0; shard < replicas.size(); shard++) {
       int number = shard;
+      var witness = new Witness();
+      readers.add(new Readers(transport, scheduler, shard, witness, historyLost));
       routes.add(
           new Route(
               transport,
@@ -62,7 +65,7 @@ public final class Router {
               shard,
               () -> replicas.get(number),
               detours,
-              witnesses ? new Witness() : null,
+              witnesses ? witness : null,
               historyLost));
     }
   }
@@ -98,6 +101,11 @@ public final class Router {
   /** Returns the replica that was last known to lead. */
   public NodeId leader(int shard) {
     return routes.get(shard).leader();
+  }
+
+  /** Returns the way to a shard's followers, which only a witnessing router can use. */
+  public Readers readers(int shard) {
+    return readers.get(shard);
   }
 
   /** Sends a request that may be repeated, and waits for the answer. */

@@ -172,6 +172,16 @@ final class Applier<R> {
     reading.execute(() -> due.forEach(barrier -> barrier.passed().complete(null)));
   }
 
+  /** Runs a follower's reads on the loop, ahead of all commands that are not on their way yet. */
+  void inOrder(int reads, Runnable task) {
+    Executor reading = reads <= MOST_BRIEF_COMMANDS ? loop::executeBrief : loop;
+    reading.execute(task);
+  }
+
+  boolean allowsSharedReads() {
+    return machine.allowsSharedReads();
+  }
+
   private void readFromDisk() {
     busy = true;
     int generation = installs;

@@ -19,6 +19,7 @@ final class Following {
   private static final int APPLY_BATCH = 256;
 
   final NodeId leader;
+  final FollowerReads reads;
   private final Replica replica;
   private final RaftLog log;
   private long serial;
@@ -34,6 +35,7 @@ final class Following {
     this.replica = replica;
     this.leader = leader;
     log = replica.log;
+    reads = new FollowerReads(replica, leader);
   }
 
   /** Returns whether the entries that this replica lacks are gone from the leader's log. */
@@ -65,11 +67,22 @@ final class Following {
       replica.transport.sendUnhurried(
           leader, replica.config.group(), new PortCheck(replica.term()));
     }
-    commit();
+    reads.tick();
+    commitForReads();
   }
 
   void commit() {
     replica.commit(Math.min(leaderCommit, held));
+  }
+
+  private void commitForReads() {
+    replica.commit(Math.min(reads.limit(leaderCommit), held));
+    reads.pass();
+  }
+
+  void hear(RaftMessage.ReadAnswer answer) {
+    reads.hear(answer);
+    commitForReads();
   }
 
   boolean leaderIsAlive() {
@@ -99,8 +112,9 @@ final class Following {
     }
     boolean written = store(previous.index(), message.entries());
     held = Math.max(held, previous.index() + message.entries().size());
-    if (Math.min(leaderCommit, held) - replica.commitIndex() >= APPLY_BATCH) {
-      commit();
+    if (reads.awaitEntries()
+        || Math.min(leaderCommit, held) - replica.commitIndex() >= APPLY_BATCH) {
+      commitForReads();
     }
     if (!written) {
       acknowledge();
@@ -161,6 +175,7 @@ final class Following {
   }
 
   void synced() {
+    reads.pass();
     if (Math.min(held, log.syncedIndex()) > reported) {
       acknowledge();
     }

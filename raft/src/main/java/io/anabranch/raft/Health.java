@@ -1,8 +1,10 @@
 package io.anabranch.raft;
 
+import io.anabranch.net.NodeId;
 import io.anabranch.raft.RaftMessage.Condition;
 import io.anabranch.raft.RaftMessage.Fitness;
 import io.anabranch.raft.log.RaftLog;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,7 @@ final class Health {
   private CompletableFuture<?> warmth = CompletableFuture.completedFuture(null);
   private long changingUntilTick;
   private volatile RaftStatus status;
+  private volatile List<NodeId> readers = List.of();
 
   Health(Replica replica, StateMachine<?> machine) {
     this.replica = replica;
@@ -106,7 +109,13 @@ final class Health {
     return machine.shortOfDisk() ? Fitness.SHORT_OF_DISK : Fitness.READY;
   }
 
+  /** Any thread. */
+  List<NodeId> readers() {
+    return readers;
+  }
+
   void publishStatus() {
+    readers = replica.readers();
     RaftStatus.Role role =
         replica.leads()
             ? RaftStatus.Role.LEADER

@@ -43,6 +43,7 @@ final class Leadership {
   private final Reconfiguration reconfiguration;
   private final Handover handover;
   private final Spares spares;
+  private final SharedReads sharedReads;
   private final long firstIndex;
   private final List<List<Entry>> heldBack = new ArrayList<>();
   private final Deque<Barrier> unconfirmed = new ArrayDeque<>();
@@ -62,6 +63,7 @@ final class Leadership {
     firstIndex = log.last().index() + 1;
     nextIndex = firstIndex + 1;
     spares = new Spares(replica.scheduler.nanos());
+    sharedReads = new SharedReads(replica);
     members = replica.roster.members();
     connect();
     handover = new Handover(replica, this, Collections.unmodifiableList(voters), policy);
@@ -110,6 +112,16 @@ final class Leadership {
     return handover;
   }
 
+  SharedReads sharedReads() {
+    return sharedReads;
+  }
+
+  void hear(NodeId peer, RaftMessage.ReadQuestion question) {
+    if (!deaf()) {
+      sharedReads.hear(pipeline(peer), question, voters);
+    }
+  }
+
   long nextSerial() {
     return ++serial;
   }
@@ -147,6 +159,7 @@ final class Leadership {
 
   void readBarrier(boolean brief, CompletableFuture<Void> passed) {
     replica.delayProbe.noteRead();
+    sharedReads.countOwnRead();
     unconfirmed.add(new Barrier(serial, replica.commitIndex(), brief, passed));
     voters.forEach(Pipeline::barrierCame);
     confirmReads();
@@ -290,6 +303,7 @@ final class Leadership {
             .max()
             .orElse(0));
     handover.tick();
+    sharedReads.tick(voters, hasProcessorsToSpare);
     spares.choose(voters, members.majority());
     reconfiguration.tick();
     long able =

@@ -34,6 +34,7 @@ final class Pipeline {
   private long backlogBytes;
 
   private long unaskedBarriers;
+  private long readsNeed;
   private long sent;
   private long match;
   private long answeredSerial;
@@ -207,13 +208,21 @@ final class Pipeline {
     return (pace != Pace.SPARE && waiting >= ENOUGH_WAITING) || pacing.allows(pace, nowNanos);
   }
 
+  /** Sends the log through an index whatever its pace, since its reads wait for that. */
+  void sendThrough(long index) {
+    readsNeed = index;
+    pump(replica.scheduler.nanos());
+  }
+
   void pump(long nowNanos) {
     while (!probing
         && !reading
         && pacing.unsynced() < WINDOW
         && sent < log.last().index()
         && sent >= log.oldestIndex()
-        && (backlogBytes >= FULL_BYTES || isDue(log.last().index() - sent, nowNanos))
+        && (backlogBytes >= FULL_BYTES
+            || sent < readsNeed
+            || isDue(log.last().index() - sent, nowNanos))
         && !leadership.deaf()) {
       List<Entry> entries = log.cached(sent + 1, log.last().index());
       if (entries.isEmpty()) {

@@ -192,6 +192,28 @@ public final class Raft<R> implements RaftGroup<R> {
     return asLeader(term, barrier, leadership -> leadership.readBarrier(brief, barrier));
   }
 
+  @Override
+  public List<NodeId> readers() {
+    return replica.health.readers();
+  }
+
+  @Override
+  public CompletableFuture<Mark> followerBarrier() {
+    var barrier = new CompletableFuture<Mark>();
+    Runnable refuse = () -> fail(barrier, Reason.NOT_LEADER, "this replica follows no leader");
+    strand.execute(
+        () -> {
+          Following following = replica.following();
+          if (following == null) {
+            refuse.run();
+          } else {
+            following.reads.add(barrier);
+          }
+        },
+        refuse);
+    return barrier;
+  }
+
   private <T> CompletableFuture<T> asLeader(
       long term, CompletableFuture<T> result, Consumer<Leadership> action) {
     Runnable refuse =

@@ -3,6 +3,7 @@ package io.anabranch.raft;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.net.History;
+import io.anabranch.net.Mark;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import java.time.Duration;
@@ -43,6 +44,16 @@ public interface RaftGroup<R> extends AutoCloseable {
   default CompletableFuture<Void> readBarrierBrief(long term) {
     return readBarrier(term);
   }
+
+  /** Returns the followers to which this leader's callers should take their reads. Any thread. */
+  List<NodeId> readers();
+
+  /**
+   * Completes once this follower has applied all that any replica had shown at the call. It gives
+   * the leader's term, and an index that the leader has applied. A read may go on, {@linkplain
+   * Loop#executeBrief briefly}, if the state is not beyond that. It fails soon if it cannot.
+   */
+  CompletableFuture<Mark> followerBarrier();
 
   /**
    * Completes with true only if this replica votes, and no entry that it has logged and not

@@ -156,6 +156,22 @@ sealed interface RaftMessage extends Message {
    */
   record PortCheck(long term) implements InTerm {}
 
+  /**
+   * A follower asks what its reads must show. It is still in the term, so where the two make a
+   * majority, no other replica led when those reads came.
+   *
+   * @param reads how many wait for the answer
+   */
+  record ReadQuestion(long term, long nonce, int reads) implements InTerm {}
+
+  /**
+   * Answers such a question.
+   *
+   * @param index the leader has applied the log through it, and had committed no more when the
+   *     question came; null if the reads must go to the leader
+   */
+  record ReadAnswer(long term, long nonce, @Nullable Long index) implements InTerm {}
+
   /** A follower is stopping, so it is no use as a successor. */
   record Goodbye(long term) implements InTerm {}
 

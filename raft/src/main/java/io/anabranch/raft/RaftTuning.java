@@ -17,10 +17,31 @@ public record RaftTuning(
     int segmentBytes,
     long cacheBytes,
     long retainBytes,
-    Duration betweenInspections) {
+    Duration betweenInspections,
+    ReadSharing readSharing) {
   public static final RaftTuning DEFAULT = new RaftTuning(256 << 10, 8 << 20, 4 << 20, 64 << 20);
 
   public RaftTuning(int fragmentBytes, int segmentBytes, long cacheBytes, long retainBytes) {
     this(fragmentBytes, segmentBytes, cacheBytes, retainBytes, Duration.ofDays(3));
+  }
+
+  public RaftTuning(
+      int fragmentBytes,
+      int segmentBytes,
+      long cacheBytes,
+      long retainBytes,
+      Duration betweenInspections) {
+    this(
+        fragmentBytes,
+        segmentBytes,
+        cacheBytes,
+        retainBytes,
+        betweenInspections,
+        ReadSharing.UNDER_LOAD);
+  }
+
+  public RaftTuning with(ReadSharing sharing) {
+    return new RaftTuning(
+        fragmentBytes, segmentBytes, cacheBytes, retainBytes, betweenInspections, sharing);
   }
 }

@@ -108,7 +108,10 @@ final class Replica {
     log.onSynced(this::synced);
     applier.onProgress(() -> {
       if (leadership != null) {
+        leadership.sharedReads().applied();
         leadership.handover().advance();
+      } else if (following != null) {
+        following.reads.pass();
       }
     });
     if (log.ballot().diverged()) {
@@ -203,6 +206,9 @@ final class Replica {
       case Rejected answer when leadership != null ->
           leadership.answered(peer, pipeline -> pipeline.rejected(answer));
       case PortCheck _ when leadership != null -> leadership.pipeline(peer).portChecked();
+      case RaftMessage.ReadQuestion question when leadership != null ->
+          leadership.hear(peer, question);
+      case RaftMessage.ReadAnswer answer when following != null -> following.hear(answer);
       case Goodbye _ when leadership != null -> leadership.answered(peer, Pipeline::left);
       case TakeOver invitation -> {
         inviterDelayMicros = invitation.delayMicros();
@@ -253,15 +259,27 @@ final class Replica {
   /** Leaves any role, and records the term and this replica's vote in it. */
   void enterTerm(long newTerm, @Nullable NodeId vote) {
     voter.abandonElection();
-    following = null;
+    stopFollowing();
     log.save(log.ballot().withVote(newTerm, vote));
     resign();
+  }
+
+  private void stopFollowing() {
+    if (following != null) {
+      following.reads.refuseAll();
+      following = null;
+    }
+  }
+
+  /** Returns the followers that share this leader's reads. */
+  List<NodeId> readers() {
+    return leadership == null ? List.of() : leadership.sharedReads().readers();
   }
 
   void voteForSelf(long newTerm) {
     voter.tookPart();
     voter.resetTimer();
-    following = null;
+    stopFollowing();
     log.save(log.ballot().withVote(newTerm, config.self()));
   }
 
@@ -469,7 +487,7 @@ final class Replica {
     }
     withdrawn = true;
     resign();
-    following = null;
+    stopFollowing();
     applier.discard();
     successorSettled();
     return CompletableFuture.allOf(

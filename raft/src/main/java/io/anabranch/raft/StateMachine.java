@@ -84,6 +84,11 @@ public interface StateMachine<R> {
   /** Returns an applied index that a crash cannot undo; the log is trimmed to it. Any thread. */
   long durableIndex();
 
+  /** Returns whether followers may answer reads for this leader now. Any thread. */
+  default boolean allowsSharedReads() {
+    return true;
+  }
+
   /** Returns whether a peer with more room should lead, if there is one. Any thread, and often. */
   default boolean shortOfDisk() {
     return false;

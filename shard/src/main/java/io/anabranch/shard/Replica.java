@@ -21,6 +21,7 @@ import io.anabranch.raft.RaftException;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftOpener;
 import io.anabranch.shard.exec.Cursors;
+import io.anabranch.shard.exec.FollowerQueries;
 import io.anabranch.shard.exec.ScanQueue;
 import io.anabranch.shard.leader.Leader;
 import io.anabranch.shard.role.BuildQuorum;
@@ -81,6 +82,7 @@ final class Replica implements ShardHost, LocalShard {
   private final LeaderQueries leaderQueries;
   private final ScanQueue scans = new ScanQueue(this);
   private final Cursors cursors = new Cursors(this);
+  private final FollowerQueries followerQueries = new FollowerQueries(this, scans, this::loaded);
   private final StoreFolders folders;
   private volatile Store store;
   private BuildMarks buildMarks;
@@ -421,6 +423,10 @@ final class Replica implements ShardHost, LocalShard {
   @Override
   public ShardState state() {
     return state;
+  }
+
+  FollowerQueries followerQueries() {
+    return followerQueries;
   }
 
   Cursors cursors() {

@@ -249,6 +249,12 @@ final class ShardMachine implements StateMachine<Long> {
   }
 
   @Override
+  public boolean allowsSharedReads() {
+    Leader leader = replica.leader();
+    return leader != null && leader.term().agreement().allowsProduction();
+  }
+
+  @Override
   public boolean shortOfDisk() {
     return replica.disks().isShort();
   }

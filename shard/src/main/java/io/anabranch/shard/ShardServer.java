@@ -10,6 +10,7 @@ import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.control.LayoutRequests;
+import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftOpener;
@@ -93,6 +94,14 @@ public final class ShardServer implements AutoCloseable {
             Set.of(config.kind(), LeaderEndpoints.gatewayOf(config.kind()), NodeKind.CATALOG)));
     server.registrations.addAll(
         LeaderEndpoints.register(replica, replica.cursors(), config.kind(), replica::leader));
+    if (config.kind() == NodeKind.PRODUCTION_SHARD) {
+      server.registrations.add(
+          transport.serve(
+              config.shard(),
+              StatementRequests.QueryFollower.class,
+              Set.of(NodeKind.PRODUCTION_GATEWAY),
+              (_, request) -> replica.followerQueries().query(request.statement())));
+    }
     return server;
   }
 

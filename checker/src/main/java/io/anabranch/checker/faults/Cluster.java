@@ -313,7 +313,11 @@ final class Cluster implements AutoCloseable {
         .put("ANABRANCH_FAILPOINTS", Files.createDirectories(failpoints(side)).toString());
     // Nodes restart so often that the optimizing compiler would take most of the machine.
     String compiler = lane.kind().needsFastCode() ? "" : " -XX:TieredStopAtLevel=1";
-    command.environment().put("ANABRANCH_JAVA_OPTIONS", "-XX:ActiveProcessorCount=4" + compiler);
+    // Two leaders of three share their reads with followers, as they would under a heavy load.
+    String reads = id.hashCode() % 3 == 0 ? "" : " -Danabranch.readSharing=ALWAYS";
+    command
+        .environment()
+        .put("ANABRANCH_JAVA_OPTIONS", "-XX:ActiveProcessorCount=4" + compiler + reads);
     return command;
   }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.net.NodeId;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
 import io.anabranch.protocol.sql.StatementRequests;
@@ -47,14 +48,22 @@ final class Cursor {
     this.step = query.step();
     this.room = cluster.resultRoom().forCursor(cursors);
     Statement statement = query.statement().withPageBytes(room.pageBytes());
+    Supplier<CompletableFuture<Queried>> onLeader =
+        () ->
+            cluster
+                .throttle(shard)
+                .send(
+                    statement,
+                    query.stake(),
+                    (stake, _) -> new Query(step, statement, query.at(), stake),
+                    () -> false);
+    boolean anyReplica =
+        query.at() == null
+            && step.token() == 0
+            && statement.database().equals(DatabaseId.PRODUCTION)
+            && statement.arguments().bytes() <= SMALL_RESULT_BYTES;
     CompletableFuture<Queried> first =
-        cluster
-            .throttle(shard)
-            .send(
-                statement,
-                query.stake(),
-                (stake, _) -> new Query(step, statement, query.at(), stake),
-                () -> false);
+        anyReplica ? cluster.router().readers(shard).query(statement, onLeader) : onLeader.get();
     this.stamp =
         first.thenApply(queried -> {
           cluster.sawStamp(queried.highestStamp());

@@ -8,6 +8,8 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
+import io.anabranch.net.Mark;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
@@ -271,19 +273,31 @@ public final class StatementRequests {
    * @param highestStamp that of the latest commit that it may show, which later writes must follow
    * @param keepsNoInstant true if there is no other replica to keep one, or no disk to log one
    * @param cursor the number of the scan that has the later pages
+   * @param readers the followers that should get the next such queries, if any
    */
   public record Queried(
-      Reply reply, long stamp, long highestStamp, boolean keepsNoInstant, long cursor) {
+      Reply reply,
+      long stamp,
+      long highestStamp,
+      boolean keepsNoInstant,
+      long cursor,
+      @Nullable List<NodeId> readers) {
     public Queried(Reply reply, long stamp) {
       this(reply, stamp, stamp, false);
     }
 
     public Queried(Reply reply, long stamp, long highestStamp, boolean keepsNoInstant) {
-      this(reply, stamp, highestStamp, keepsNoInstant, 0);
+      this(reply, stamp, highestStamp, keepsNoInstant, 0, null);
     }
 
     public Queried withCursor(long number) {
-      return new Queried(reply, stamp, highestStamp, keepsNoInstant, number);
+      return new Queried(reply, stamp, highestStamp, keepsNoInstant, number, readers);
+    }
+
+    public Queried withReaders(List<NodeId> followers) {
+      return followers.isEmpty()
+          ? this
+          : new Queried(reply, stamp, highestStamp, keepsNoInstant, cursor, followers);
     }
   }
 
@@ -408,4 +422,15 @@ public final class StatementRequests {
   public record Ride(
       Step step, DatabaseId database, long switchId, Map<TableId, List<Bytes>> firstRows, Seen seen)
       implements Request<Done> {}
+
+  /** A query of production's newest rows, for a follower that the leader has named. */
+  public record QueryFollower(Statement statement) implements Request<FollowerAnswer> {}
+
+  /**
+   * A follower's answer. One that can serve no query at all fails instead.
+   *
+   * @param whole all the rows, or null if the leader must run this query
+   * @param mark the leader's term, and an index that covers all that the rows show
+   */
+  public record FollowerAnswer(@Nullable Queried whole, Mark mark) {}
 }

@@ -111,7 +111,7 @@ final class ChildSearch implements AutoCloseable {
 
   private void startScan(RunningStep step, ChildPath path) {
     DatabaseId database = step.transaction.database();
-    View view = step.reads.present(database);
+    View view = step.reads.scans().present(database);
     Schema schema = view.database().schema();
     var plan =
         new Plan(
@@ -136,13 +136,15 @@ final class ChildSearch implements AutoCloseable {
     var offLoop = new Link(link.reference());
     Set<Bytes> values = new HashSet<>(byValue.keySet());
     scan =
-        step.reads.scan(
-            view,
-            statement,
-            (Compiler.OnTable)
-                step.transactions.compiler().compile(database, schema, plan.encoded()),
-            step.transaction,
-            row -> values.contains(offLoop.wantedBy(row.copy())));
+        step.reads
+            .scans()
+            .scan(
+                view,
+                statement,
+                (Compiler.OnTable)
+                    step.transactions.compiler().compile(database, schema, plan.encoded()),
+                step.transaction,
+                row -> values.contains(offLoop.wantedBy(row.copy())));
   }
 
   Link link() {

@@ -44,7 +44,8 @@ public final class Queries {
   private Queried ofNewest(Reply reply) {
     long stamp = term.stamps().current();
     return new Queried(
-        reply, stamp, stamp, term.shard().peers().isEmpty() || term.shard().disks().isShort());
+            reply, stamp, stamp, term.shard().peers().isEmpty() || term.shard().disks().isShort())
+        .withReaders(term.shard().raft().readers());
   }
 
   private CompletableFuture<Queried> run(Query query, boolean waitedForPrepared) {
@@ -76,7 +77,7 @@ public final class Queries {
         query,
         compiled,
         transaction,
-        reads.present(statement.database()),
+        reads.scans().present(statement.database()),
         term.shard().store(),
         this::ofNewest);
   }
@@ -107,25 +108,30 @@ public final class Queries {
     StoreReader store = term.shard().store();
     boolean unusual =
         (transaction != null && transaction.staging().writes() != null)
-            || sources.stream()
-                .anyMatch(source ->
-                    database.hasMisfits(source.table(), store)
-                        || database.awaits(source.table())
-                        || isUnfinished(source, database, store));
+            || sources.stream().anyMatch(source -> isUnusual(source, database, store));
     if (unusual) {
       return declined();
     }
-    Scan.Slice whole = reads.linkedAtOnce(statement, plan, transaction);
+    Scan.Slice whole = reads.scans().linkedAtOnce(statement, plan, transaction);
     return whole != null
         ? CompletableFuture.completedFuture(
             ofNewest(new Reply.Page(whole.results(), 0, List.of(), null, false)))
         : cursors.open(
-            query.step(), () -> reads.linked(statement, plan, transaction), this::ofNewest, false);
+            query.step(),
+            () -> reads.scans().linked(statement, plan, transaction),
+            this::ofNewest,
+            false);
   }
 
   private CompletableFuture<Queried> declined() {
     return CompletableFuture.completedFuture(
         ofNewest(new Reply.Page(List.of(), 0, List.of(), null, false)));
+  }
+
+  static boolean isUnusual(Operation.Source source, Database database, StoreReader store) {
+    return database.hasMisfits(source.table(), store)
+        || database.awaits(source.table())
+        || isUnfinished(source, database, store);
   }
 
   private static boolean isUnfinished(
@@ -157,12 +163,15 @@ public final class Queries {
       throw StatementRequests.indexUnfinished();
     }
     boolean misfits = view.database().hasMisfits(compiled.rules().table().id(), store);
-    Scan.Slice whole = reads.atOnce(view, store, statement, compiled, transaction);
+    Scan.Slice whole = reads.scans().atOnce(view, store, statement, compiled, transaction);
     if (whole != null) {
       return CompletableFuture.completedFuture(
           answer.apply(new Reply.Page(whole.results(), 0, List.of(), null, misfits)));
     }
     return cursors.open(
-        query.step(), () -> reads.scan(view, statement, compiled, transaction), answer, misfits);
+        query.step(),
+        () -> reads.scans().scan(view, statement, compiled, transaction),
+        answer,
+        misfits);
   }
 }

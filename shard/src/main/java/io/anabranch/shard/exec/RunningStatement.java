@@ -209,7 +209,7 @@ final class RunningStatement extends RunningStep {
     } else {
       after(
           transactions.prepared().awaitWriters(statement, source),
-          _ -> find(compiled, reads.present(statement.database())));
+          _ -> find(compiled, reads.scans().present(statement.database())));
     }
   }
 
@@ -245,10 +245,10 @@ final class RunningStatement extends RunningStep {
                 view);
     Scan.Slice all;
     try (Snapshot store = view.snapshot().get()) {
-      all = reads.atOnce(view, store, statement, compiled, transaction);
+      all = reads.scans().atOnce(view, store, statement, compiled, transaction);
     }
     if (all == null) {
-      scan = reads.scan(view, statement, compiled, transaction);
+      scan = reads.scans().scan(view, statement, compiled, transaction);
       goOn();
     } else {
       take(all);

@@ -1,15 +1,21 @@
 package io.anabranch.shard.state;
 
 import com.google.common.collect.Iterables;
+import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.shard.query.OwnRows;
 import io.anabranch.shard.staging.StagedWrites;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +73,26 @@ public record Prepared(
   /** Returns whether it waits for a switch that has not swapped here. */
   public boolean awaitsSwap() {
     return rider != null && !rider.swapped();
+  }
+
+  /** Returns whether a read may meet what it wrote. A rider's rows come with its swap. */
+  public boolean mayMeet(Operation.Source source, Arguments arguments) {
+    if (rider != null) {
+      return true;
+    }
+    return staged != null
+        ? staged.mayMeet(source, arguments)
+        : OwnRows.meets(changesByKey(source.table()), source, arguments);
+  }
+
+  NavigableMap<Bytes, RowChange> changesByKey(TableId table) {
+    var byKey = new TreeMap<Bytes, RowChange>();
+    for (RowChange change : changes) {
+      if (change.table().equals(table)) {
+        byKey.put(change.key(), change);
+      }
+    }
+    return byKey;
   }
 
   boolean writes(TableId table) {

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** A transaction that was prepared when a {@link Version} was taken, and what became of it. */
@@ -33,15 +32,7 @@ public final class Undecided {
 
   /** Returns what it wrote to a table, by key. */
   public NavigableMap<Bytes, RowChange> changes(TableId table) {
-    return byTable.computeIfAbsent(
-        table,
-        _ -> {
-          var changes = new TreeMap<Bytes, RowChange>();
-          prepared.changes().stream()
-              .filter(change -> change.table().equals(table))
-              .forEach(change -> changes.put(change.key(), change));
-          return changes;
-        });
+    return byTable.computeIfAbsent(table, prepared::changesByKey);
   }
 
   /** Returns whether a read may meet what it wrote. */

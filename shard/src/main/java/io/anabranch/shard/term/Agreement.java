@@ -67,7 +67,7 @@ public final class Agreement {
   /** Comparisons of earlier terms may have been made in another history. */
   private long sinceTerm;
 
-  private boolean justStarted;
+  private volatile boolean justStarted;
   private volatile Map<DatabaseId, String> refusals = Map.of();
 
   Agreement(ShardTerm term) {
@@ -125,6 +125,11 @@ public final class Agreement {
       throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, refusal);
     }
     return isSettled(database, involved);
+  }
+
+  /** Returns whether a statement on this shard's part of production alone would. Any thread. */
+  public boolean allowsProduction() {
+    return !justStarted && refusal(DatabaseId.PRODUCTION) == null;
   }
 
   /** Like {@link #allows}, for work that waits out a refusal too. */

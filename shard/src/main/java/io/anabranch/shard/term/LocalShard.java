@@ -6,8 +6,10 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.raft.RaftGroup;
+import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
@@ -67,4 +69,13 @@ public interface LocalShard {
 
   /** Returns the error that a client gets for a failure, and starts a repair if one is needed. */
   SqlException report(Throwable failure);
+
+  /** Returns a database that exists, or fails with 3D000. */
+  default Database database(DatabaseId id) {
+    Database database = role().database(id);
+    if (database == null) {
+      throw ShardTerm.missingDatabase();
+    }
+    return state().withUndrained(id, database);
+  }
 }

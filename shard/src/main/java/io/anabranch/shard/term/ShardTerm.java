@@ -128,11 +128,7 @@ public final class ShardTerm {
 
   /** Returns a database that exists, or fails with 3D000. */
   public Database database(DatabaseId id) {
-    Database database = shard.role().database(id);
-    if (database == null) {
-      throw missingDatabase();
-    }
-    return state().withUndrained(id, database);
+    return shard.database(id);
   }
 
   public static SqlException missingDatabase() {

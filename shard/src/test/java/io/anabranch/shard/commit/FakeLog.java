@@ -172,4 +172,14 @@ final class FakeLog implements RaftGroup<Long> {
   public Membership membership() {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public List<NodeId> readers() {
+    return List.of();
+  }
+
+  @Override
+  public CompletableFuture<Mark> followerBarrier() {
+    throw new UnsupportedOperationException();
+  }
 }

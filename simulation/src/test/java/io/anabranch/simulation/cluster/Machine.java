@@ -11,6 +11,7 @@ import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftTuning;
+import io.anabranch.raft.ReadSharing;
 import io.anabranch.raft.StateMachine;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
@@ -43,6 +44,7 @@ public final class Machine {
   private static final RaftTuning SMALL_LOG = new RaftTuning(2 << 10, 8 << 10, 4 << 10, 16 << 10);
 
   public final NodeId id;
+  ReadSharing readSharing = ReadSharing.UNDER_LOAD;
   public final NodeKind kind;
   private final World world;
   private final SimulatedNetwork network;
@@ -130,7 +132,7 @@ public final class Machine {
             config.preference(),
             config.founded(),
             config.notaries(),
-            SMALL_LOG);
+            SMALL_LOG.with(readSharing));
     try {
       var group =
           new Raft<>(
