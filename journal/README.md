@@ -87,6 +87,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [cost-of-a-write](cost-of-a-write.md) | What a write costs the leader |
 | [batches-by-backlog](batches-by-backlog.md) | One message in flight, a spare follower, and the compiler's flags again |
 | [fewer-steps-in-a-write](fewer-steps-in-a-write.md) | Fewer packets and syncs for a write, and a gateway that rehearses |
+| [reads-on-followers](reads-on-followers.md) | Followers serve a loaded leader's short reads, with no clock |
 | [bulk-loads](bulk-loads.md) | `COPY`, in and out, and how its work left the shard's loop |
 | [shared-row-locks](shared-row-locks.md) | A lock's mode is its kind, and a row has one queue |
 | [views](views.md) | A view is normal text, with ids where the names go |
@@ -161,6 +162,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [corrections-and-stored-expressions](corrections-and-stored-expressions.md) | Stored expressions keep their meaning when a function is corrected |
 | [passwords](passwords.md) | One token gives two SQL passwords |
 | [gateway-threads](gateway-threads.md) | A virtual thread and a blocking socket for each client |
+| [one-thread-for-a-statement](one-thread-for-a-statement.md) | Sessions resume on the network's thread, which makes a gateway a third cheaper |
 | [jvm-pauses-and-cold-starts](jvm-pauses-and-cold-starts.md) | The JVM's collector and warm-up |
 | [moving-replicas](moving-replicas.md) | Members in the ballot, and a layout that every node keeps |
 | [the-real-upgrade](the-real-upgrade.md) | Dropping the gates for 0.4.0, and testing against real releases in place of a made-up one |

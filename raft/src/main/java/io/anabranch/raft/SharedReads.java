@@ -84,8 +84,8 @@ final class SharedReads {
   }
 
   /**
-   * A follower shows only what is applied here. A write waits for no barrier, and would otherwise
-   * miss a row that its client has just read.
+   * A follower shows only what is applied here. So work that waits for no barrier still finds in
+   * the state all that any client has read.
    */
   void applied() {
     while (!unapplied.isEmpty() && replica.applier.reached(unapplied.element().index())) {

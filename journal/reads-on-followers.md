@@ -1,0 +1,45 @@
+# Followers serve a loaded leader's short reads
+
+## The problem
+
+Applications read about seven times for each write, and every read went to the leader. At the customer's peak that is 5,100 reads a second on a shard, beside followers that were five sixths idle.
+On the reference machines a packet costs over 100 µs, so those reads' packets alone would take one of the leader's two cores.
+
+## What it can win
+
+A read costs its leader two packets and its execution. On a follower it costs the leader a share of one question and its answer. With a round trip of 3 ms, each follower asks at most 333 times a second, however many reads it serves.
+So sharing loses below about 700 reads a second, and above that the leader's cost stops growing. A read waits as long as before, since the leader too must hear from a follower before it answers.
+
+| option | verdict |
+| --- | --- |
+| A lease | Depends on clocks. Not built. |
+| The gateway asks the leader for an index, and then a follower | 24 gateways cannot share a question, so the leader keeps both packets. Not built. |
+| The follower asks, and the leader runs its usual barrier | Works for five replicas too, but takes two round trips. Not built. |
+| **The follower asks, and its question is its vote** | Chosen. It is in the leader's term after the read came, and two of three are a majority. Groups of five, and of four during a move, do not share. |
+
+## What the textbook's read index misses
+
+- **A follower may be ahead of its leader.** It can apply an entry that the leader has committed and not yet applied. The leader's code was written when all that any client had seen was applied there, and a lone write waits for no barrier.
+  So the leader answers only with an index that it has applied, and a follower shows nothing beyond that. While reads come, it applies no further.
+- **Prepared transactions** may be visible on another shard already. We expected that only the leader knows them, but one that can be visible anywhere is in the log. The follower asks again, up to four times, until those that it met have ended.
+  Locks do not matter, since such a read takes none.
+- **A spare follower** is up to 75 ms behind. The leader now sends the entries that an answer names along with it.
+- **Lost history.** Only a leader can tell whether its log holds what a gateway saw in an earlier term. So the gateway takes a follower's answer only from the term of its own latest mark.
+- **Answers to an earlier life.** Questions are numbered from a random start, or a restarted follower could take a late answer for its new question's.
+
+Anything unusual goes back to the leader: another schema, a rider, a second page, an error. So swaps needed no new rule. Reads at an instant, and those of a transaction that has written on the shard, never leave it.
+
+## Measurements
+
+FIGURES
+
+## How the test did
+
+`FollowerReadsSimulationTest` passed 24 seeds. Of three planted bugs it caught two in each of three seeds: reading before the answer's index is applied, and ignoring prepared transactions.
+It **missed** the third in six seeds: a leader that answers before it has applied. A write also looks at rows that are not yet applied, so that rule may be needless. It stays, since we did not prove that of every request.
+
+## Not done
+
+- A leader with a cold cache does not share for that reason. Giving each follower its own keys would triple the cache, and was not tried.
+- Branches do not share. Their followers may lack the seed.
+- Gateways do not prefer a follower in their own zone.
