@@ -31,11 +31,26 @@ Anything unusual goes back to the leader: another schema, a rider, a second page
 
 ## Measurements
 
-FIGURES
+`scripts/shared-reads DIR 5840 0 5840 cycle --rows 500000 --warm-up 12 --window 5`, with `--sharing NEVER` beside the default, three times on a quiet virtual machine of 32 AMD EPYC cores. Each replica had two cores, and they were 3 ms apart. Every sum was right.
+
+**These runs say nothing of latency or capacity.** pgbench then had two threads, which took longer to prepare its statements than the script waited, so every window began seconds behind. The script now gives it 32. Processor time and packets still hold, at the rates that were served.
+
+| in nine windows | the leader alone | shared |
+| --- | --- | --- |
+| operations a second | 2,170 to 4,847 | 4,822 to 6,556 |
+| the leader, cores | 0.50 to 0.63 | 0.27 to 0.36 |
+| the leader's packets a second | 3,770 to 6,259 | 2,269 to 2,622 |
+| each follower, cores | 0.06 to 0.11 | 0.33 to 0.46 |
+| the merge, s | 4.5, 3.5, 3.9 | 3.5, 3.6, 3.4 |
+| operations a second meanwhile | 6,565, 4,691, 5,896 | 7,662, 10,449, 8,373 |
+| each follower meanwhile, cores | 0.17 to 0.22 | 0.76 to 0.88 |
+
+So a leader spends well under half as much on each operation, and the three replicas together about the same. One gateway shares packets among many reads, which 24 cannot, so we expect more of a gain at full size.
+A merge of so few rows is mostly fixed costs. A long build will get less of a follower that serves reads, and more of its leader.
 
 ## How the test did
 
-`FollowerReadsSimulationTest` passed 24 seeds. Of three planted bugs it caught two in each of three seeds: reading before the answer's index is applied, and ignoring prepared transactions.
+`ClusterSimulationTest` passed 15 seeds with sharing always on, and the checker's short run passed with it on for two nodes of three, as it now always is. `FollowerReadsSimulationTest` passed 24 seeds. Of three planted bugs it caught two in each of three seeds: reading before the answer's index is applied, and ignoring prepared transactions.
 It **missed** the third in six seeds: a leader that answers before it has applied. A write also looks at rows that are not yet applied, so that rule may be needless. It stays, since we did not prove that of every request.
 
 ## Not done
