@@ -24,11 +24,14 @@ public record Diff(
   /** Starts the object of a statement that lists a migration, or ceases to. */
   public static final String HISTORY = "history in ";
 
+  /** Starts the object of a migration's own INSERT. */
+  public static final String SEEDS = "seed rows of ";
+
   /** Starts the object of any other statement that writes rows. */
   public static final String ROWS = "rows of ";
 
   public static boolean isOfRows(String object) {
-    return object.startsWith(HISTORY) || object.startsWith(ROWS);
+    return object.startsWith(HISTORY) || object.startsWith(SEEDS) || object.startsWith(ROWS);
   }
 
   /** One statement that the merge amounts to. */

@@ -386,9 +386,10 @@ public final class BranchRole implements ShardRole {
             id,
             plan,
             branch -> {
-              branch.swap(plan.pinning());
-              if (plan.resetTables() != null) {
-                branch.reset(plan.resetTables());
+              branch.swap(plan.pinning(), plan.seeds());
+              Set<TableId> restored = plan.seeds().restoredTables();
+              if (plan.resetTables() != null || !restored.isEmpty()) {
+                branch.reset(table -> plan.resetsAny(Set.of(table)) && !restored.contains(table));
               } else if (plan.resets()) {
                 branch.reset();
               }

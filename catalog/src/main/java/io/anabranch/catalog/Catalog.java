@@ -46,6 +46,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.control.LayoutRequests;
+import io.anabranch.protocol.control.SeedRequests;
 import io.anabranch.protocol.control.SqlUsers;
 import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftConfig;
@@ -202,6 +203,10 @@ public final class Catalog implements AutoCloseable {
         DdlRequests.ReadProductionCounter.class,
         Set.of(NodeKind.BRANCH_GATEWAY),
         (_, _, request) -> catalog.production.counter(request.counterId()));
+    catalog.serve(
+        SeedRequests.ReadGround.class,
+        Set.of(NodeKind.BRANCH_GATEWAY),
+        (office, _, request) -> office.ddl().ground(request));
     catalog.serve(
         SqlUsers.ReadVersion.class,
         GATEWAYS,

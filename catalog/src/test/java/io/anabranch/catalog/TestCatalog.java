@@ -254,7 +254,8 @@ final class TestCatalog implements AutoCloseable {
                 new DdlRequests.Statement(text, "UTC", false, TablePlacement.SHARDED, false, false))
             .toList(),
         false,
-        200);
+        200,
+        null);
   }
 
   DdlRequests.DdlProgress finish(Transport gateway, DdlRequests.RunDdl request) {

@@ -96,6 +96,18 @@ public record Counter(
         1);
   }
 
+  /** Returns the counter from which a counted column draws, be that its own or a sequence. */
+  public static Counter ofCounted(DatabaseId database, Column column, Schema schema) {
+    return column.identity() != null
+        ? of(database, column)
+        : of(
+            database,
+            schema
+                .find(Sequence.class, SequenceCalls.usedBy(column).findFirst().orElseThrow())
+                .orElseThrow(),
+            schema);
+  }
+
   /** Returns the counter with an id, as a schema defines it. */
   public static Optional<Counter> find(DatabaseId database, long id, Schema schema) {
     var column = new ColumnId(id);

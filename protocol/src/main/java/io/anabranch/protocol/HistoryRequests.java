@@ -7,9 +7,12 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Request;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,14 +65,52 @@ public final class HistoryRequests {
   /**
    * The rows that commit on one shard of production exactly if an attempt swaps.
    *
-   * @param seen the digests of the tables from which they were worked out
-   * @param deleted as they are stored before the swap
+   * @param seen the digests of the tables from which they were worked out, which nobody may write
+   *     meanwhile. In any other, only the rows themselves are locked
+   * @param deleted as clients see them before the swap. One that is gone is passed over
    * @param inserted as clients see them after it
+   * @param discards whether a row is deleted although it has been changed
    */
   public record Cargo(
       Map<TableId, Long> seen,
       Map<TableId, List<Bytes>> deleted,
-      Map<TableId, List<Bytes>> inserted) {}
+      Map<TableId, List<Bytes>> inserted,
+      boolean discards) {
+    /** Returns one for each shard, to be filled. */
+    public static List<Cargo> empty(int shards, boolean discards) {
+      return Stream.generate(
+              () -> new Cargo(new HashMap<>(), new HashMap<>(), new HashMap<>(), discards))
+          .limit(shards)
+          .toList();
+    }
+
+    public boolean isEmpty() {
+      return seen.isEmpty() && deleted.isEmpty() && inserted.isEmpty();
+    }
+
+    public void delete(TableId table, Bytes row) {
+      deleted.computeIfAbsent(table, _ -> new ArrayList<>()).add(row);
+    }
+
+    public void insert(TableId table, Bytes row) {
+      inserted.computeIfAbsent(table, _ -> new ArrayList<>()).add(row);
+    }
+  }
+
+  /**
+   * What a switch does to the seed rows on one shard of a branch, where they are own rows.
+   *
+   * @param riding the tables in which the switch's rider brings new ones
+   * @param restored those that a reset leaves
+   * @param merged those that production has by now, as they are before the switch
+   */
+  public record Planting(Set<TableId> riding, List<RowChange> restored, List<RowChange> merged) {
+    public static final Planting NONE = new Planting(Set.of(), List.of(), List.of());
+
+    public Set<TableId> restoredTables() {
+      return restored.stream().map(RowChange::table).collect(Collectors.toSet());
+    }
+  }
 
   /**
    * The tables that one shard of a branch shows as of its base, and not as they are fed.

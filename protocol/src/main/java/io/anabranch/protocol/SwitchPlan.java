@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param revert the change that would revert this one, if production is to keep its shadows current
  * @param resetTables the only tables whose own rows a reset discards, or null for all
  * @param pinning the history that one shard of a branch takes with its base
+ * @param planting what becomes of the seed rows on one shard of a branch
  */
 public record SwitchPlan(
     long fromVersion,
@@ -40,7 +41,8 @@ public record SwitchPlan(
     @Nullable Boolean keepsRows,
     @Nullable SchemaChange revert,
     @Nullable Set<TableId> resetTables,
-    HistoryRequests.@Nullable Pinning pinning) {
+    HistoryRequests.@Nullable Pinning pinning,
+    HistoryRequests.@Nullable Planting planting) {
 
   /**
    * Lets a switch be pending beside others, each on its own tables.
@@ -51,20 +53,32 @@ public record SwitchPlan(
   public record Overlap(long switchId, Set<Long> earlier) {}
 
   public SwitchPlan(long fromVersion, SchemaChange change, @Nullable Anchor anchor) {
-    this(fromVersion, change, anchor, null, null, null, true, null, true, null, null, null);
+    this(fromVersion, change, anchor, null, null, null, true, null, true, null, null, null, null);
   }
 
   /** Returns the switch for DDL on a branch. */
   public static SwitchPlan edit(long fromVersion, SchemaChange change, Anchor anchor) {
     return new SwitchPlan(
-        fromVersion, change, anchor, null, null, true, null, null, true, null, null, null);
+        fromVersion, change, anchor, null, null, true, null, null, true, null, null, null, null);
   }
 
   /** Returns a branch's rebase, which no own write to some of its tables may precede. */
   public static SwitchPlan rebase(
       long fromVersion, SchemaChange change, Anchor anchor, Set<TableId> unwritten) {
     return new SwitchPlan(
-        fromVersion, change, anchor, unwritten, null, null, true, null, true, null, null, null);
+        fromVersion,
+        change,
+        anchor,
+        unwritten,
+        null,
+        null,
+        true,
+        null,
+        true,
+        null,
+        null,
+        null,
+        null);
   }
 
   /** Returns the switch that keeps a branch's schema and discards its own rows. */
@@ -75,6 +89,7 @@ public record SwitchPlan(
         anchor,
         null,
         true,
+        null,
         null,
         null,
         null,
@@ -98,36 +113,60 @@ public record SwitchPlan(
         null,
         null,
         tables,
+        null,
         null);
   }
 
   /** Returns a switch of production that needs some tables empty. */
   public static SwitchPlan direct(long fromVersion, SchemaChange change, Set<TableId> mustBeEmpty) {
     return new SwitchPlan(
-        fromVersion, change, null, mustBeEmpty, null, null, true, null, true, null, null, null);
+        fromVersion,
+        change,
+        null,
+        mustBeEmpty,
+        null,
+        null,
+        true,
+        null,
+        true,
+        null,
+        null,
+        null,
+        null);
   }
 
   /** Returns the switch for a merge that can be reverted by another change. */
   public static SwitchPlan revertible(long fromVersion, SchemaChange change, SchemaChange revert) {
     return new SwitchPlan(
-        fromVersion, change, null, null, null, null, true, null, true, revert, null, null);
+        fromVersion, change, null, null, null, null, true, null, true, revert, null, null, null);
   }
 
   public SwitchPlan with(Overlap others) {
-    return copy(fromVersion, others, pinning);
+    return copy(fromVersion, others, pinning, planting);
   }
 
   public SwitchPlan with(HistoryRequests.Pinning history) {
-    return copy(fromVersion, overlap, history);
+    return copy(fromVersion, overlap, history, planting);
+  }
+
+  public SwitchPlan with(HistoryRequests.Planting seeds) {
+    return copy(fromVersion, overlap, pinning, seeds);
+  }
+
+  public HistoryRequests.Planting seeds() {
+    return planting == null ? HistoryRequests.Planting.NONE : planting;
   }
 
   /** Returns the plan as it swaps, after other switches have raised the schema's version. */
   public SwitchPlan from(long version) {
-    return copy(version, overlap, pinning);
+    return copy(version, overlap, pinning, planting);
   }
 
   private SwitchPlan copy(
-      long version, @Nullable Overlap others, HistoryRequests.@Nullable Pinning history) {
+      long version,
+      @Nullable Overlap others,
+      HistoryRequests.@Nullable Pinning history,
+      HistoryRequests.@Nullable Planting seeds) {
     return new SwitchPlan(
         version,
         change,
@@ -140,7 +179,8 @@ public record SwitchPlan(
         keepsRows,
         revert,
         resetTables,
-        history);
+        history,
+        seeds);
   }
 
   /**

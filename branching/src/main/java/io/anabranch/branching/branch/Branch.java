@@ -308,7 +308,7 @@ public record Branch(
   /** Applies a commit made on the branch. */
   public void write(RootEditor batch, List<RowChange> changes) {
     for (RowChange change : changes) {
-      HiddenKeys.add(batch, overlay, change, overlay.writeRow(batch, change));
+      overlay.write(batch, change);
     }
   }
 

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +147,7 @@ public final class BranchDraft {
     hold = held.with(at, new Hold.Past(Objects.requireNonNull(held.past()).stamp(), true));
     startPosition = at.position();
     if (pending != null) {
-      swap(null);
+      swap(null, HistoryRequests.Planting.NONE);
     }
   }
 
@@ -172,8 +173,14 @@ public final class BranchDraft {
   }
 
   /** Discards the own writes to some tables, just after a swap. */
-  public void reset(Set<TableId> tables) {
-    overlay = overlay.without(context.draft(), tables);
+  public void reset(Predicate<TableId> tables) {
+    overlay =
+        overlay.without(
+            context.draft(),
+            overlay.rows().schema().tables().stream()
+                .map(Table::id)
+                .filter(tables)
+                .collect(Collectors.toSet()));
   }
 
   private void beginSwitch(
@@ -182,8 +189,8 @@ public final class BranchDraft {
   }
 
   /**
-   * Starts a switch. Its new pins stay empty until the swap, since no batch can write a tree that
-   * it makes.
+   * Starts a switch. Its new pins, and the tables in which a reset restores seed rows, stay empty
+   * until the swap, since no batch can write a tree that it makes.
    */
   public void beginSwitch(SwitchPlan plan) {
     SwitchPlan.Anchor next =
@@ -193,6 +200,9 @@ public final class BranchDraft {
       own = own.repinned(context.draft(), plan.pinning());
     } else if (next.productionVersion() != anchor.productionVersion()) {
       own = own.withPins(Map.of());
+    }
+    if (!plan.seeds().restored().isEmpty()) {
+      own = own.without(context.draft(), plan.seeds().restoredTables());
     }
     begin(plan.change(), next, own, plan.defersBuild());
   }
@@ -212,14 +222,16 @@ public final class BranchDraft {
     pending = null;
   }
 
-  public void swap(HistoryRequests.@Nullable Pinning pinning) {
+  public void swap(HistoryRequests.@Nullable Pinning pinning, HistoryRequests.Planting seeds) {
     Branch.Pending done = Objects.requireNonNull(pending, "no switch is under way");
     Base base = Objects.requireNonNull(done.base(), "the switch is not planned yet");
+    seeds.merged().forEach(row -> overlay.forget(context.batch(), row));
     HiddenKeys.countUnlisted(
         context, overlay, done, pinning == null ? Set.of() : pinning.seen().keySet());
     if (pinning != null) {
       done.overlay().fill(context.batch(), pinning);
     }
+    seeds.restored().forEach(row -> done.overlay().write(context.batch(), row));
     overlay = done.overlay().promote(context.draft()).withNotesOf(overlay);
     anchor = done.anchor();
     fed = done.live() ? base : null;

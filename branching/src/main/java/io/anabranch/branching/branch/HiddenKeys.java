@@ -88,10 +88,26 @@ public final class HiddenKeys {
       Table table = overlay.rows().schema().table(change.table());
       batch.write(
           keys, change.key(), null, change.foundRow() && !wasOwn ? REPLACED : noteOfInsert(table));
-      Bytes unlisted = wasOwn ? batch.get(keys, UNLISTED) : null;
-      if (unlisted != null) {
-        setUnlisted(batch, keys, unlisted, Longs.fromByteArray(unlisted.array()) - 1);
+      if (wasOwn) {
+        countOneLess(batch, keys);
       }
+    }
+  }
+
+  /** Ceases to hide the key of an own row, be it listed or only counted. */
+  static void remove(RootEditor batch, TreeId keys, Bytes key) {
+    Bytes note = batch.get(keys, key);
+    if (note != null) {
+      batch.write(keys, key, note, null);
+    } else {
+      countOneLess(batch, keys);
+    }
+  }
+
+  private static void countOneLess(RootEditor batch, TreeId keys) {
+    Bytes unlisted = batch.get(keys, UNLISTED);
+    if (unlisted != null) {
+      setUnlisted(batch, keys, unlisted, Longs.fromByteArray(unlisted.array()) - 1);
     }
   }
 

@@ -74,7 +74,21 @@ public record Overlay(
       var codec = new RowCodec(pin.source().layout());
       TreeId tree = Objects.requireNonNull(pinned().get(pin.source().id())).rows();
       pin.rows().forEach(row -> batch.write(tree, codec.key(row), null, row));
-      pin.own().forEach(change -> HiddenKeys.add(batch, this, change, writeRow(batch, change)));
+      pin.own().forEach(change -> write(batch, change));
+    }
+  }
+
+  void write(RootEditor batch, RowChange change) {
+    HiddenKeys.add(batch, this, change, writeRow(batch, change));
+  }
+
+  /** Takes an insert back, so that its key shows production's row, unless it was written again. */
+  void forget(RootEditor batch, RowChange insert) {
+    TreeId tree = rows.placement(insert.table()).rows();
+    Bytes own = batch.get(tree, insert.key());
+    if (own != null && own.equals(insert.after())) {
+      batch.write(tree, insert.key(), own, null);
+      HiddenKeys.remove(batch, hidden(insert.table()), insert.key());
     }
   }
 

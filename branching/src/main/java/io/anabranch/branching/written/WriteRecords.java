@@ -3,6 +3,7 @@ package io.anabranch.branching.written;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.legacy.NotedUpdates;
 import io.anabranch.branching.support.MetaKey;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's record of each branch's writes. It is replicated state, stored in the batch of the
@@ -37,9 +39,18 @@ import java.util.function.Predicate;
  */
 public final class WriteRecords {
 
-  /** What is stored for one branch. */
-  record Written(WriteOrder order, Fills fills) {
-    static final Written NOTHING = new Written(WriteOrder.NONE, Fills.NONE);
+  /**
+   * What is stored for one branch.
+   *
+   * @param seeding the tables whose next commit brings seed rows, which merge and so do not count.
+   *     If another's comes first, the rider's counts in its place
+   */
+  record Written(WriteOrder order, Fills fills, @Nullable Set<TableId> seeding) {
+    Set<TableId> awaitedSeeds() {
+      return seeding == null ? Set.of() : seeding;
+    }
+
+    static final Written NOTHING = new Written(WriteOrder.NONE, Fills.NONE, null);
   }
 
   private static final MetaKey<Written> WRITTEN = MetaKey.named("written", Written.class);
@@ -57,7 +68,12 @@ public final class WriteRecords {
   public void commit(Batch batch, DatabaseId id, List<RowChange> changes) {
     Written known = of(id);
     Set<TableId> tables = changes.stream().map(RowChange::table).collect(toSet());
-    put(batch, id, known.order().afterRows(tables, Timing.AFTER_DDL), known.fills());
+    put(
+        batch,
+        id,
+        known.order().afterRows(Sets.difference(tables, known.awaitedSeeds()), Timing.AFTER_DDL),
+        known.fills(),
+        Sets.difference(known.awaitedSeeds(), tables));
   }
 
   /** Returns whether noting the updates would change nothing. */
@@ -99,17 +115,21 @@ public final class WriteRecords {
     WriteOrder order =
         known.order().afterReset(plan, whole, known.fills().tables(edits)).across(plan.change());
     Fills fills = known.fills().without(resets).across(plan.change(), edits);
+    Set<TableId> seeding = Sets.union(known.awaitedSeeds(), plan.seeds().riding());
     boolean rebased = after.anchor().productionVersion() != before.anchor().productionVersion();
     if (rebased && !edits.isEmpty() && after.anchor().edits().isEmpty()) {
       put(batch, id, order.afterMerge(), Fills.NONE);
     } else if (rebased || plan.change().isEmpty()) {
-      put(batch, id, order, fills);
+      put(batch, id, order, fills, seeding);
     } else {
       put(
           batch,
           id,
-          order.afterRows(tables(after, committing), Timing.AFTER_DDL).afterDdl(),
-          fills);
+          order
+              .afterRows(Sets.difference(tables(after, committing), seeding), Timing.AFTER_DDL)
+              .afterDdl(),
+          fills,
+          seeding);
     }
   }
 
@@ -175,7 +195,10 @@ public final class WriteRecords {
   }
 
   private WriteOrder order(DatabaseId id, Branch branch, Predicate<TableId> committing) {
-    return of(id).order().afterRows(tables(branch, committing), Timing.AFTER_DDL);
+    return of(id)
+        .order()
+        .afterRows(
+            Sets.difference(tables(branch, committing), of(id).awaitedSeeds()), Timing.AFTER_DDL);
   }
 
   private static Set<TableId> tables(Branch branch, Predicate<TableId> wanted) {
@@ -187,7 +210,12 @@ public final class WriteRecords {
   }
 
   private void put(Batch batch, DatabaseId id, WriteOrder order, Fills fills) {
-    var next = new Written(order, fills);
+    put(batch, id, order, fills, of(id).awaitedSeeds());
+  }
+
+  private void put(
+      Batch batch, DatabaseId id, WriteOrder order, Fills fills, Set<TableId> seeding) {
+    var next = new Written(order, fills, seeding.isEmpty() ? null : Set.copyOf(seeding));
     if (!next.equals(of(id))) {
       byBranch.put(id.value(), next);
       WRITTEN.at(id.value()).write(batch, next);

@@ -5,7 +5,6 @@ import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Problem;
 import io.anabranch.base.MigrationTables;
-import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.history.BranchHistory;
@@ -26,25 +25,19 @@ import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Environment;
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
-import io.anabranch.model.schema.Sequence;
-import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.net.CallException;
-import io.anabranch.protocol.Counter;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.HistoryRequests.Cargo;
 import io.anabranch.protocol.HistoryRequests.Pinning;
 import io.anabranch.protocol.HistoryRequests.ReadHistory;
-import io.anabranch.protocol.ShardRequests.Lease;
 import io.anabranch.protocol.SwitchPlan;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /** Reads migration tools' tables from the shards, and gives each switch its part of them. */
 public final class HistoryCourier {
@@ -80,7 +73,7 @@ public final class HistoryCourier {
     return ToolTable.namesIn(state.schema(branch.id()), Sets.union(named, state.namedHistories()));
   }
 
-  private static ToolRows read(Shards shards, DatabaseId database, Set<String> tables) {
+  static ToolRows read(Shards shards, DatabaseId database, Set<String> tables) {
     return tables.isEmpty() || !isInUse()
         ? ToolRows.NONE
         : new ToolRows(shards.askAll(new ReadHistory(database, Set.copyOf(tables))));
@@ -138,7 +131,7 @@ public final class HistoryCourier {
         state.production().current().version());
   }
 
-  private static ToolRows requireVersion(ToolRows rows, long version) {
+  static ToolRows requireVersion(ToolRows rows, long version) {
     if (!rows.isOfVersion(version)) {
       throw new CallException.NotDelivered("a change of schema is under way");
     }
@@ -220,6 +213,7 @@ public final class HistoryCourier {
   /** Throws {@link Stopped} if a merge or a rebase would list a migration without its effects. */
   public void requireMergeable(CatalogState state, Branch branch, List<HistoryScript.Edit> edits) {
     requireNone(branch, conflicts(leader.production(), state, branch, edits));
+    SeedCourier.requireMergeable(state, branch);
     // The diff may leave out one step of a rewrite, and keep the rest.
     if (listsAny(edits)) {
       state
@@ -244,12 +238,12 @@ public final class HistoryCourier {
     }
   }
 
-  /** Returns the rows for one attempt of a merge, and notes in the merge what they come to. */
-  List<Cargo> forMerge(CatalogState state, long mergeId, SchemaChange change) {
+  /** Adds the rows for one attempt of a merge, and notes in the merge what they come to. */
+  void forMerge(CatalogState state, long mergeId, SchemaChange change, List<Cargo> cargo) {
     Merge merge = state.merge(mergeId);
     List<HistoryScript.Edit> edits = merge.review().script().edits();
     if (edits.isEmpty()) {
-      return List.of();
+      return;
     }
     requireMergeable(state, state.branch(merge.branch()), edits);
     Schema present = state.production().current();
@@ -257,7 +251,7 @@ public final class HistoryCourier {
         requireVersion(under(leader.production(), edits, change), present.version());
     HistoryMerge merged = HistoryMerge.of(edits, production, present, change);
     requireNone(state.branch(merge.branch()), merged.conflicts());
-    List<Cargo> cargo = cargo(merged, production, change.applyTo(present));
+    add(cargo, merged, production, change.applyTo(present));
     leader
         .term()
         .update(draft -> {
@@ -266,15 +260,15 @@ public final class HistoryCourier {
             draft.put(now.with(now.migrations().withApplied(merged.applied())));
           }
         });
-    return cargo;
   }
 
-  /** Returns the rows for one attempt of a revert, or throws {@link Stopped}. */
-  List<Cargo> forRevert(CatalogState state, Task.RevertMerge revert, SchemaChange change) {
+  /** Adds the rows for one attempt of a revert, or throws {@link Stopped}. */
+  void forRevert(
+      CatalogState state, Task.RevertMerge revert, SchemaChange change, List<Cargo> cargo) {
     Merge merge = state.merge(revert.mergeId());
     List<HistoryScript.Edit> applied = merge.migrations().appliedEdits();
     if (applied.isEmpty()) {
-      return List.of();
+      return;
     }
     Schema present = state.production().current();
     ToolRows production =
@@ -302,66 +296,15 @@ public final class HistoryCourier {
                     .formatted(dropped.name())));
       }
     }
-    return cargo(undone, production, change.applyTo(present));
+    add(cargo, undone, production, change.applyTo(present));
   }
 
-  private List<Cargo> cargo(HistoryMerge merged, ToolRows production, Schema after) {
-    try {
-      return HistoryCargo.of(
-          merged,
-          production,
-          after,
-          (column, above, count) -> draw(counterOf(column, after), above, count),
-          now(),
-          leader.production().count());
-    } catch (SqlException e) {
-      throw e.state() == SqlState.CANNOT_CONNECT_NOW
-          ? new CallException.NotDelivered(e.getMessage())
-          : new Stopped(Failure.of(e));
-    }
-  }
-
-  private static Counter counterOf(Column column, Schema schema) {
-    return column.identity() != null
-        ? Counter.of(DatabaseId.PRODUCTION, column)
-        : Counter.of(
-            DatabaseId.PRODUCTION,
-            schema
-                .find(Sequence.class, SequenceCalls.usedBy(column).findFirst().orElseThrow())
-                .orElseThrow(),
-            schema);
-  }
-
-  /**
-   * Tools take the highest id for the latest migration, and a new lease lies above every other.
-   * Gateways leave their lower blocks at their next look, as after a setval.
-   */
-  private List<Long> draw(Counter counter, long above, int count) {
-    long floor =
-        Math.max(
-            counter.floor(),
-            above < counter.range().minimum()
-                ? counter.floor()
-                : counter.positionAfter(above, true));
-    long room = counter.countPast(count * counter.stride() + counter.stride() - 1);
-    long first =
-        counter.aligned(counter.positionOf(lease(counter.id(), counter.countPast(floor), room)));
-    List<Long> values =
-        LongStream.range(0, count)
-            .mapToObj(i -> counter.valueAt(first + i * counter.stride()))
-            .toList();
-    lease(counter.idOfNote(), counter.countPast(first + count * counter.stride()), 0);
-    if (counter.isSequence()) {
-      lease(Sequence.idOfHighest(counter.id()), values.getLast() + 1, 0);
-    }
-    return values;
-  }
-
-  private long lease(long counter, long floor, long count) {
-    return leader
-        .production()
-        .ask(Lease.SHARD, new Lease(DatabaseId.PRODUCTION, counter, floor, count))
-        .first();
+  private void add(List<Cargo> cargo, HistoryMerge merged, ToolRows production, Schema after) {
+    var counters = new ProductionCounters(leader, after);
+    ProductionCounters.drawing(() -> {
+      HistoryCargo.add(merged, production, after, counters::drawAboveAll, now(), cargo);
+      return cargo;
+    });
   }
 
   /** Reads a branch's history for a switch that moves its base. */

@@ -41,6 +41,7 @@ final class MergeDriver implements SwitchDriver.Owner {
   private final Task task;
   private final long mergeId;
   private final HistoryCourier courier;
+  private final SeedCourier seeds;
 
   /** When the build began, for as long as it has run without a break. */
   private @Nullable Long buildingSinceNanos;
@@ -57,6 +58,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     this.task = task;
     this.mergeId = mergeId;
     this.courier = new HistoryCourier(leader);
+    this.seeds = new SeedCourier(leader);
   }
 
   void run() {
@@ -81,6 +83,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     Review review = state.merge(mergeId).review();
     courier.requireMergeable(state, branch(state), review.script().edits());
     MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch(state));
+    SeedCourier.requireReviewed(state, branch(state), review);
     SchemaChange change = plan.diff().forProduction();
     requireWithinLimits(leader, state, change);
     boolean switches = !change.isEmpty() || !review.script().statements().isEmpty();
@@ -192,6 +195,7 @@ final class MergeDriver implements SwitchDriver.Owner {
   /** What is built may have taken hours, so it is kept for the next {@code merge apply}. */
   @Override
   public void starved(Failure failure, SwitchReport report) {
+    seeds.forgetDrawn();
     term.update(draft -> {
       Merge merge = merge();
       if (!merge.isParked()) {
@@ -294,7 +298,10 @@ final class MergeDriver implements SwitchDriver.Owner {
 
   @Override
   public List<Cargo> cargo() {
-    return courier.forMerge(term.state(), mergeId, visibleChange());
+    List<Cargo> cargo = Cargo.empty(leader.production().count(), false);
+    courier.forMerge(term.state(), mergeId, visibleChange(), cargo);
+    seeds.forMerge(term.state(), mergeId, visibleChange(), cargo);
+    return cargo;
   }
 
   @Override

@@ -157,11 +157,15 @@ final class RevertDriver implements SwitchDriver.Owner {
   @Override
   public List<Cargo> cargo() {
     CatalogState state = term.state();
-    return command instanceof Task.RevertMerge revert
-            && state.merge(revert.mergeId()).state() != MergeStatus.State.REVERTED
-        ? new HistoryCourier(leader)
-            .forRevert(state, revert, StoredChanges.visible(state.switchOf(task).plan().change()))
-        : List.of();
+    if (!(command instanceof Task.RevertMerge revert)
+        || state.merge(revert.mergeId()).state() == MergeStatus.State.REVERTED) {
+      return List.of();
+    }
+    SchemaChange change = StoredChanges.visible(state.switchOf(task).plan().change());
+    List<Cargo> cargo = Cargo.empty(leader.production().count(), revert.discardsNewData());
+    new HistoryCourier(leader).forRevert(state, revert, change, cargo);
+    new SeedCourier(leader).forRevert(state, revert, change, cargo);
+    return cargo;
   }
 
   private RevertWindow window(CatalogState state) {
@@ -220,7 +224,7 @@ final class RevertDriver implements SwitchDriver.Owner {
     if (command instanceof Task.RevertMerge) {
       Merge merge = draft.state().merge(command.mergeId());
       draft.put(merge.reverted(report, draft.now()));
-      if (!merge.review().script().statements().isEmpty()) {
+      if (!merge.review().script().tables().isEmpty()) {
         draft.audit(
             task.user(),
             "merge.unrecorded",

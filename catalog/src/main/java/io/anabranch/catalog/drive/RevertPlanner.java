@@ -90,8 +90,11 @@ public final class RevertPlanner {
     }
     // The attempt's cargo sees to the rows of these.
     Set<String> carried =
-        merge.migrations().appliedEdits().stream()
-            .map(HistoryScript.Edit::table)
+        Stream.concat(
+                merge.migrations().appliedEdits().stream().map(HistoryScript.Edit::table),
+                merge.migrations().sownSeeds().stream()
+                    .flatMap(sown -> present.findTable(sown.table()).stream())
+                    .map(Table::name))
             .collect(Collectors.toSet());
     return SwitchPlan.direct(
         present.version(),

@@ -1,11 +1,14 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.history.BranchHistory;
+import io.anabranch.catalog.history.BranchSeeds;
 import io.anabranch.catalog.history.Pinnings;
 import io.anabranch.catalog.history.ToolRows;
 import io.anabranch.catalog.history.ToolTable;
@@ -53,6 +56,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +97,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     run(() -> {
       awaitOpenAttempt(database);
       Edited result = edit(ddl);
-      if (result.change().isEmpty()) {
+      if (result.change().isEmpty() && ddl.seeds() == null) {
         term.update(draft ->
             draft.end(task.done(draft.state().schema(database).version(), result.notices())));
       } else if (database.equals(DatabaseId.PRODUCTION)) {
@@ -106,14 +110,19 @@ final class SchemaDriver implements SwitchDriver.Owner {
         }
         planOnProduction(result);
       } else {
-        Branch.Definition now = term.state().branch(database).definition();
+        CatalogState state = term.state();
+        Branch.Definition now = state.branch(database).definition();
         SchemaChange edits = RandomFills.withDistinctKeys(now.edits().then(result.change()));
         refuseNewCounters(edits);
         SchemaLimit.requireSmallFills(edits);
         SchemaLimit.requireBoundedConversions(now.edits(), edits);
         var anchor = new SwitchPlan.Anchor(now.baseVersion(), edits);
         leader.branchRoom().require(term.state(), now, anchor);
-        plan(SwitchPlan.edit(now.version(), result.change(), anchor), result.notices());
+        plan(
+            SwitchPlan.edit(now.version(), result.change(), anchor),
+            result.notices(),
+            BranchSeeds.of(state, state.branch(database))
+                .forEdit(result.change(), edits, ddl.seeds(), shardCount()));
       }
     });
   }
@@ -159,7 +168,10 @@ final class SchemaDriver implements SwitchDriver.Owner {
             courier.ofProduction(state, HistoryCourier.tablesOf(state, branch)),
             change,
             anchor);
-    if (!moves && !Pinnings.changeAnything(pinnings)) {
+    Switch.Seeding seeding = seedingOfRebase(state, branch, change);
+    if (!moves
+        && !Pinnings.changeAnything(pinnings)
+        && (seeding == null || seeding.after().equals(branch.definition().seeds()))) {
       term.update(draft -> draft.end(task.done()));
       return;
     }
@@ -171,9 +183,27 @@ final class SchemaDriver implements SwitchDriver.Owner {
           && now.latestMerge(database)
               .map(Merge::isUnderWay)
               .equals(state.latestMerge(database).map(Merge::isUnderWay))) {
-        draft.put(task, new Switch(draft.nextOrder(), database, plan, List.of()).pinning(pinnings));
+        draft.put(
+            task,
+            new Switch(draft.nextOrder(), database, plan, List.of())
+                .pinning(pinnings)
+                .with(seeding));
       }
     });
+  }
+
+  /** Merged seed rows give way to production's, once the feed has had a moment to bring those. */
+  private Switch.@Nullable Seeding seedingOfRebase(
+      CatalogState state, Branch branch, SchemaChange change) {
+    BranchSeeds seeds = BranchSeeds.of(state, branch);
+    if (seeds.hasMerged()) {
+      Feed.catchUp(leader, branch);
+    }
+    return seeds.forRebase(change, branch.phase() != Branch.Phase.PAUSED, shardCount());
+  }
+
+  private int shardCount() {
+    return leader.branches().count();
   }
 
   void reset(@Nullable List<String> tables) {
@@ -185,7 +215,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
       List<Summary> shards = leader.branches().askAll(new Summarize(database));
       Set<String> written = Summary.rowsByTable(shards).keySet();
       Set<String> spared =
-          now.edits().isEmpty()
+          !now.isEdited()
               ? Set.of()
               : Sets.intersection(written, historyOfEdits(state, branch, shards));
       List<String> reset =
@@ -200,7 +230,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
               ? SwitchPlan.reset(now.version(), anchor)
               : SwitchPlan.reset(now.version(), anchor, idsOf(reset));
       noteHistory(written.stream().filter(name -> reset == null || reset.contains(name)).toList());
-      plan(plan, List.of());
+      plan(plan, List.of(), BranchSeeds.of(state, branch).forReset(plan, shardCount()));
     });
   }
 
@@ -236,7 +266,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
   private void noteHistory(List<String> tables) {
     term.update(draft -> {
       Branch branch = draft.state().branch(database);
-      if (!tables.isEmpty() && !branch.definition().edits().isEmpty()) {
+      if (!tables.isEmpty() && branch.definition().isEdited()) {
         draft.put(branch.with(branch.definition().withResetHistory(tables)));
       }
     });
@@ -264,9 +294,13 @@ final class SchemaDriver implements SwitchDriver.Owner {
                   merged.change(),
                   anchor);
       var plan = new SwitchPlan(branch.definition().version(), merged.change(), anchor);
+      Switch.Seeding seeding = seedingOfRebase(state, branch, merged.change());
       term.update(draft ->
           draft.put(
-              task, new Switch(draft.nextOrder(), database, plan, List.of()).pinning(pinnings)));
+              task,
+              new Switch(draft.nextOrder(), database, plan, List.of())
+                  .pinning(pinnings)
+                  .with(seeding)));
     });
   }
 
@@ -494,8 +528,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
         .map(SwitchRequests.TableSize::table);
   }
 
-  private void plan(SwitchPlan plan, List<SqlNotice> notices) {
-    term.update(draft -> draft.put(task, new Switch(draft.nextOrder(), database, plan, notices)));
+  private void plan(SwitchPlan plan, List<SqlNotice> notices, Switch.@Nullable Seeding seeding) {
+    term.update(draft ->
+        draft.put(task, new Switch(draft.nextOrder(), database, plan, notices).with(seeding)));
   }
 
   @Override
@@ -589,6 +624,10 @@ final class SchemaDriver implements SwitchDriver.Owner {
         anchor != null
             && anchor.productionVersion()
                 != draft.state().branch(database).definition().baseVersion();
+    if (change.seeding() != null) {
+      Branch branch = draft.state().branch(database);
+      draft.put(branch.with(branch.definition().withSeeds(change.seeding().after())));
+    }
     if (anchor == null) {
       Keeping.swapped(draft, change.plan().change());
     } else if (task.command() instanceof Task.RunDdl) {
@@ -611,12 +650,26 @@ final class SchemaDriver implements SwitchDriver.Owner {
           task.user(),
           ddl.loads() && anchor == null ? "merge.load" : "ddl",
           task.databaseName(),
-          String.join(";\n", ddl.statements()));
+          describe(ddl));
     }
     draft.end(task.done(fromVersion + 1, change.notices()));
     if (isRebase) {
       draft.followMissedRewrites(database);
     }
+  }
+
+  /** The audit log has the values of seed rows once they are merged. */
+  private static String describe(Task.RunDdl ddl) {
+    Multiset<String> rows = LinkedHashMultiset.create();
+    if (ddl.seeds() != null) {
+      ddl.seeds().inserts().forEach(insert -> rows.add(insert.table(), insert.rows().size()));
+    }
+    return Stream.concat(
+            ddl.statements().stream(),
+            rows.entrySet().stream()
+                .map(table ->
+                    "-- seed rows of %s: %d".formatted(table.getElement(), table.getCount())))
+        .collect(Collectors.joining(";\n"));
   }
 
   private Branch noteFollowed(Draft draft, Branch branch) {

@@ -319,7 +319,7 @@ final class SwitchDriver {
         });
     try {
       List<Progress> reports =
-          change.pinnings() == null
+          !change.differsByShard()
               ? shards.askAll(new SwitchRequests.Begin(database, change.id(), change.plan()))
               : shards.askEach(
                   shard -> new SwitchRequests.Begin(database, change.id(), change.planOf(shard)));
@@ -369,7 +369,7 @@ final class SwitchDriver {
                     change.id(),
                     change.openAttempt(),
                     version,
-                    cargo.isEmpty() ? null : cargo.get(shard)),
+                    cargo.isEmpty() || cargo.get(shard).isEmpty() ? null : cargo.get(shard)),
             ARM_PATIENCE);
     Failpoints.reach("catalog.switch.armed");
     Optional<Integer> against =
@@ -391,7 +391,7 @@ final class SwitchDriver {
     if (outcome == Outcome.ABORT && broken.isPresent()) {
       owner.starved(
           Failure.refused(
-              "production's rows do not allow the change to the history of migrations: "
+              "production's rows do not allow a change of rows that commits with the swap:  "
                   + broken.get()),
           leader.board().of(task.id()).report());
     } else if (outcome == Outcome.ABORT) {

@@ -5,15 +5,12 @@ import io.anabranch.catalog.history.ToolRows.Held;
 import io.anabranch.catalog.state.HistoryScript.Row;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.HistoryRequests.Cargo;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Turns merged history into the rows that each shard of production commits with a swap. */
 public final class HistoryCargo {
@@ -30,17 +27,14 @@ public final class HistoryCargo {
    *
    * @param after the schema that the swap leaves, which may lack some of the tables
    */
-  public static List<Cargo> of(
+  public static void add(
       HistoryMerge merge,
       ToolRows production,
       Schema after,
       Serials serials,
       Environment now,
-      int shards) {
-    List<Cargo> cargoes =
-        Stream.generate(() -> new Cargo(new HashMap<>(), new HashMap<>(), new HashMap<>()))
-            .limit(shards)
-            .toList();
+      List<Cargo> cargoes) {
+    int shards = cargoes.size();
     for (HistoryMerge.Outcome outcome : merge.outcomes()) {
       TableId id = outcome.table.table().id();
       Held held = production.find(id).orElse(null);
@@ -52,14 +46,11 @@ public final class HistoryCargo {
         continue;
       }
       if (held != null) {
-        var stored = new ToolTable(held.table());
+        var stored = new ToolTable(Hidden.strip(held.table()));
+        List<Bytes> rows = held.visibleRows();
         for (int place : outcome.deleted) {
-          Bytes row = Objects.requireNonNull(held.rows()).get(place);
-          cargoes
-              .get(stored.shardOf(row, shards))
-              .deleted()
-              .computeIfAbsent(id, _ -> new ArrayList<>())
-              .add(row);
+          Bytes row = rows.get(place);
+          cargoes.get(stored.shardOf(row, shards)).delete(id, row);
         }
       }
       for (Column column : outcome.inserted.isEmpty() ? List.<Column>of() : target.counted()) {
@@ -74,13 +65,8 @@ public final class HistoryCargo {
       }
       for (Row each : merge.finished(outcome)) {
         Bytes row = target.encode(each, now);
-        cargoes
-            .get(target.shardOf(row, shards))
-            .inserted()
-            .computeIfAbsent(id, _ -> new ArrayList<>())
-            .add(row);
+        cargoes.get(target.shardOf(row, shards)).insert(id, row);
       }
     }
-    return cargoes;
   }
 }

@@ -129,6 +129,10 @@ public final class ToolTable {
   }
 
   int shardOf(Bytes row, int shards) {
+    return shardOf(table, codec, row, shards);
+  }
+
+  static int shardOf(Table table, RowCodec codec, Bytes row, int shards) {
     return Sharding.shardOf(
         table.column(table.shardKey()).type(),
         codec.get(row, table.position(table.shardKey())),

@@ -106,7 +106,7 @@ final class BranchReports {
         latest.filter(merge -> MergeReports.conflicts(state, merge)).isPresent(),
         branch.isLocked(),
         isBuilding(reports),
-        !branch.definition().edits().isEmpty());
+        branch.definition().isEdited());
   }
 
   private static boolean isBuilding(List<BranchReport> reports) {

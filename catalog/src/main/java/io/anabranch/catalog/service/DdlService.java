@@ -6,6 +6,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.ProgressBoard;
+import io.anabranch.catalog.history.BranchSeeds;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
@@ -29,6 +30,7 @@ import io.anabranch.protocol.control.DdlRequests.PauseBriefly;
 import io.anabranch.protocol.control.DdlRequests.RiderPrepared;
 import io.anabranch.protocol.control.DdlRequests.RunDdl;
 import io.anabranch.protocol.control.DdlRequests.Statement;
+import io.anabranch.protocol.control.SeedRequests;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -79,6 +81,14 @@ public final class DdlService {
       throw result.failure().toSqlException();
     }
     return new DdlProgress(true, 0, 0, result.schemaVersion(), result.notices(), null);
+  }
+
+  public SeedRequests.Ground ground(SeedRequests.ReadGround request) {
+    term.confirm();
+    // A client may have seen a swap on the shards that the catalog has yet to record.
+    CatalogState state =
+        term.awaitUntil(now -> now.attempting(request.branch()).isEmpty(), Duration.ofSeconds(2));
+    return BranchSeeds.of(state, branch(state, request.branch())).ground();
   }
 
   public boolean pauseBriefly(Peer gateway, PauseBriefly request) {
@@ -138,7 +148,11 @@ public final class DdlService {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "one schema change may hold at most " + MAX_CHARACTERS + " characters of DDL");
     }
-    boolean loading = request.statements().stream().allMatch(Statement::loading);
+    boolean loading =
+        !texts.isEmpty() && request.statements().stream().allMatch(Statement::loading);
+    if (request.seeds() != null && request.database().equals(DatabaseId.PRODUCTION)) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "only a branch has seed rows");
+    }
     User user = draft.state().users().get(request.user());
     if (loading && (user == null || !user.may(Role.ADMINISTRATOR))) {
       throw DdlRequests.mayNotLoad();
@@ -159,7 +173,8 @@ public final class DdlService {
                     request.statements().stream().map(Statement::placement).toList(),
                     request.statements().stream().anyMatch(Statement::migration),
                     loading,
-                    request.statements().stream().map(Statement::isoIntervals).toList()),
+                    request.statements().stream().map(Statement::isoIntervals).toList(),
+                    request.seeds()),
                 false));
   }
 

@@ -1,6 +1,7 @@
 package io.anabranch.catalog.service;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeHistory;
@@ -18,6 +19,7 @@ import io.anabranch.catalog.drive.MergePlanner;
 import io.anabranch.catalog.drive.ProgressBoard;
 import io.anabranch.catalog.drive.Refusals;
 import io.anabranch.catalog.drive.RevertPlanner;
+import io.anabranch.catalog.drive.SeedCourier;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.history.ToolTable;
 import io.anabranch.catalog.state.Act;
@@ -95,8 +97,9 @@ final class MergeReports {
     return new Diff(
         Stream.concat(MergePlanner.changesOf(diff).stream(), review.script().statements().stream())
             .toList(),
-        Stream.concat(
+        Streams.concat(
                 reviewer.conflicts(state, branch, review).stream(),
+                SeedCourier.conflicts(state, branch).stream(),
                 Refusals.conflictsOf(diff).stream())
             .toList(),
         Stream.concat(Approvals.warnings(state, branch, diff).stream(), review.warnings().stream())

@@ -5,12 +5,15 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Waiver;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.drive.Feed;
 import io.anabranch.catalog.drive.HistoryCourier;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Rewrites;
+import io.anabranch.catalog.drive.SeedCourier;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.drive.Stopped;
 import io.anabranch.catalog.history.BranchHistory;
+import io.anabranch.catalog.history.BranchSeeds;
 import io.anabranch.catalog.history.ToolTable;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
@@ -24,11 +27,9 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableWork;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
-import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
-import io.anabranch.protocol.ShardRequests;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -66,7 +67,8 @@ final class Reviewer {
       HistoryScript script) {
     SchemaChange change = diff.forProduction();
     if (readsRows(change)) {
-      catchUp(branch);
+      // So that a misfit written just before the request is found.
+      Feed.catchUp(leader, branch);
     }
     var unanswered =
         new Review(
@@ -118,7 +120,7 @@ final class Reviewer {
         review.left().stream().anyMatch(rows -> !rows.marks().isEmpty())
             || !review.historyTables().isEmpty()
             || !review.script().edits().isEmpty();
-    return "On a new branch, run the migration through anabranch url BRANCH --migration, where an UPDATE of each row from its own columns merges."
+    return "On a new branch, run the migration through anabranch url BRANCH --migration, where INSERT ... VALUES and an UPDATE of each row from its own columns merge."
         + " Make other changes of rows on production, with anabranch backfill"
         + (hasHistory
             ? ""
@@ -143,7 +145,7 @@ final class Reviewer {
     }
     HistoryScript script = HistoryCourier.scriptOf(history);
     new HistoryCourier(leader).requireMergeable(state, branch, script.edits());
-    return script;
+    return script.withSeeds(SeedCourier.statements(state, branch, named));
   }
 
   private static boolean dropsNothing(CatalogState state, Branch branch) {
@@ -170,6 +172,7 @@ final class Reviewer {
 
   /** Throws if the branch answers promptly, and lists other migrations than were reviewed. */
   void requireSameHistory(CatalogState state, Branch branch, Review review) {
+    SeedCourier.requireReviewed(state, branch, review);
     HistoryScript now =
         ifAnswered(shards ->
                 HistoryCourier.scriptOf(historyNow(state, branch, review.historyTables(), shards)))
@@ -189,12 +192,15 @@ final class Reviewer {
    */
   Review withHistory(CatalogState state, Branch branch, Review review) {
     boolean requested = review.hasVerdict() || !review.script().edits().isEmpty();
-    return ifAnswered(shards ->
-            HistoryCourier.ofBranch(shards, state, branch, HistoryCourier.tablesOf(state, branch))
-                .script())
-        .filter(now -> !requested || !now.listsLike(review.script()))
-        .map(review::with)
-        .orElse(review);
+    HistoryScript script =
+        ifAnswered(shards ->
+                HistoryCourier.ofBranch(
+                        shards, state, branch, HistoryCourier.tablesOf(state, branch))
+                    .script())
+            .filter(now -> !requested || !now.listsLike(review.script()))
+            .orElse(review.script());
+    return review.with(
+        script.withSeeds(SeedCourier.statements(state, branch, review.historyTables())));
   }
 
   /** Returns the conflicts of a review's history, if production answers promptly. */
@@ -243,28 +249,6 @@ final class Reviewer {
     }
   }
 
-  /** Gives the feed a moment, so that a misfit written just before the request is found. */
-  private void catchUp(Branch branch) {
-    if (branch.phase() != Branch.Phase.LIVE) {
-      return;
-    }
-    try {
-      List<ShardRequests.Position> positions =
-          leader
-              .production()
-              .withPatience(BRIEF)
-              .askAll(new ShardRequests.ReadPosition(DatabaseId.PRODUCTION));
-      leader
-          .branches()
-          .withPatience(BRIEF)
-          .askEach(shard ->
-              new BranchRequests.Await(
-                  branch.id(), positions.get(shard).value(), Shards.POLL_MILLIS));
-    } catch (CallException _) {
-      // Misfits are only a warning, and the merge itself finds every one.
-    }
-  }
-
   /** No row can block a merge that reads none. */
   private static boolean readsRows(SchemaChange change) {
     return change.tables().stream().anyMatch(table -> TableWork.of(table) != TableWork.NONE);
@@ -284,6 +268,11 @@ final class Reviewer {
     List<String> lostHistory = new ArrayList<>(branch.definition().historyThatWasReset());
     lostHistory.removeAll(own.keySet());
     review.script().tables().forEach(own::remove);
+    BranchSeeds.of(state, branch)
+        .unmerged()
+        .rowsByTable()
+        .forEach((table, seeds) ->
+            own.computeIfPresent(table, (_, rows) -> rows > seeds ? rows - seeds : null));
     List<LeftRows> left = new RowGuard(state, branch, summaries).leftByMerging(review);
     return review.with(
         new Review.Rows(

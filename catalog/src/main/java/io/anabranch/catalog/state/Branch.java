@@ -60,6 +60,7 @@ public record Branch(
    *     there are none
    * @param onceChecked production's columns under checks that it added and dropped again, or null
    * @param takenBack set only by 0.5.0, and read by nothing
+   * @param seeded its migrations' seed rows, in its own schema; null if there are none
    */
   public record Definition(
       long baseVersion,
@@ -69,10 +70,19 @@ public record Branch(
       Set<String> editors,
       @Nullable List<String> resetHistory,
       @Nullable Set<ColumnId> onceChecked,
-      @Nullable Set<String> takenBack) {
+      @Nullable Set<String> takenBack,
+      @Nullable List<Seed> seeded) {
     public static Definition unedited(long productionVersion) {
       return new Definition(
-          productionVersion, SchemaChange.NONE, productionVersion, 0, Set.of(), null, null, null);
+          productionVersion,
+          SchemaChange.NONE,
+          productionVersion,
+          0,
+          Set.of(),
+          null,
+          null,
+          null,
+          null);
     }
 
     public Definition edited(SchemaChange allEdits, String editor) {
@@ -86,31 +96,68 @@ public record Branch(
           allEditors,
           resetHistory,
           onceChecked,
-          takenBack);
+          takenBack,
+          seeded);
     }
 
     public Definition rebased(SwitchPlan.Anchor anchor) {
+      boolean edited = !anchor.edits().isEmpty() || hasUnmergedSeeds();
       return new Definition(
           anchor.productionVersion(),
           anchor.edits(),
           version + 1,
           revision,
-          anchor.edits().isEmpty() ? Set.of() : editors,
-          anchor.edits().isEmpty() ? null : resetHistory,
+          edited ? editors : Set.of(),
+          edited ? resetHistory : null,
           anchor.edits().isEmpty() && !edits.isEmpty() ? null : onceChecked,
-          anchor.edits().isEmpty() && !edits.isEmpty() ? null : takenBack);
+          anchor.edits().isEmpty() && !edits.isEmpty() ? null : takenBack,
+          seeded);
     }
 
     public Definition withResetHistory(List<String> tables) {
       Set<String> all = new TreeSet<>(tables);
       all.addAll(historyThatWasReset());
       return new Definition(
-          baseVersion, edits, version, revision, editors, List.copyOf(all), onceChecked, takenBack);
+          baseVersion,
+          edits,
+          version,
+          revision,
+          editors,
+          List.copyOf(all),
+          onceChecked,
+          takenBack,
+          seeded);
     }
 
     public Definition withOnceChecked(Set<ColumnId> columns) {
       return new Definition(
-          baseVersion, edits, version, revision, editors, resetHistory, columns, takenBack);
+          baseVersion, edits, version, revision, editors, resetHistory, columns, takenBack, seeded);
+    }
+
+    public Definition withSeeds(List<Seed> all) {
+      return new Definition(
+          baseVersion,
+          edits,
+          version,
+          revision,
+          editors,
+          resetHistory,
+          onceChecked,
+          takenBack,
+          all.isEmpty() ? null : List.copyOf(all));
+    }
+
+    public List<Seed> seeds() {
+      return seeded == null ? List.of() : seeded;
+    }
+
+    /** Returns whether a merge would carry anything but a history. */
+    public boolean isEdited() {
+      return !edits.isEmpty() || hasUnmergedSeeds();
+    }
+
+    private boolean hasUnmergedSeeds() {
+      return !seeds().stream().allMatch(Seed::merged);
     }
 
     public Set<ColumnId> columnsOnceChecked() {

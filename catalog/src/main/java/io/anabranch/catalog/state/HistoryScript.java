@@ -6,10 +6,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a branch has done to migration tools' tables, and the statements that say the same.
+ * What a branch has done to migration tools' tables, and the statements that say the same. Those of
+ * its seed rows come before them.
  *
  * @param edits in the order of the statements, table by table
  */
@@ -51,6 +53,26 @@ public record HistoryScript(List<Edit> edits, List<Diff.Change> statements) {
     }
   }
 
+  public boolean isEmpty() {
+    return edits.isEmpty() && statements.isEmpty();
+  }
+
+  public List<Diff.Change> seeds() {
+    return statements.stream().filter(HistoryScript::isSeed).toList();
+  }
+
+  public HistoryScript withSeeds(List<Diff.Change> seeds) {
+    return new HistoryScript(
+        edits,
+        Stream.concat(seeds.stream(), statements.stream().filter(change -> !isSeed(change)))
+            .toList());
+  }
+
+  private static boolean isSeed(Diff.Change change) {
+    return change.object().startsWith(Diff.SEEDS);
+  }
+
+  /** Returns the tools' tables that it changes. */
   public List<String> tables() {
     return edits.stream().filter(Edit::changesRow).map(Edit::table).distinct().toList();
   }

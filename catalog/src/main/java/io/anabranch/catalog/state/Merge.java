@@ -122,6 +122,7 @@ public record Merge(
    * @param recordedAt when production got its history, if so
    * @param onto the version of production's schema that it changed; null before version 6
    * @param applied the edits of history that its latest attempt carried, and so its swap
+   * @param sown the seed rows likewise, as production has them, while they can be reverted
    */
   public record Migrations(
       @Nullable List<Mark> recorded,
@@ -132,23 +133,38 @@ public record Merge(
       @Nullable List<Mark> begun,
       @Nullable Long onto,
       @Nullable Set<String> takenBack,
-      @Nullable List<HistoryScript.Edit> applied) {
+      @Nullable List<HistoryScript.Edit> applied,
+      @Nullable List<Seed> sown) {
     /** How 0.5.0 remembered a row that it recorded. */
     public record Mark(long row, long content, @Nullable Long rolledBack) {}
 
     private Migrations(
         @Nullable Instant recordedAt,
         @Nullable Long onto,
-        @Nullable List<HistoryScript.Edit> applied) {
-      this(null, List.of(), recordedAt, null, null, null, onto, null, applied);
+        @Nullable List<HistoryScript.Edit> applied,
+        @Nullable List<Seed> sown) {
+      this(null, List.of(), recordedAt, null, null, null, onto, null, applied, sown);
     }
 
     public Migrations withApplied(List<HistoryScript.Edit> edits) {
-      return new Migrations(recordedAt, onto, List.copyOf(edits));
+      return new Migrations(recordedAt, onto, List.copyOf(edits), sown);
+    }
+
+    public Migrations withSown(List<Seed> seeds) {
+      return new Migrations(recordedAt, onto, applied, seeds.isEmpty() ? null : seeds);
+    }
+
+    /** Returns the version of production's schema that the seed rows of a merged merge are in. */
+    public long sownAt() {
+      return Objects.requireNonNull(onto) + 1;
+    }
+
+    public List<Seed> sownSeeds() {
+      return sown == null ? List.of() : sown;
     }
 
     public Migrations swapped(long version, Instant now) {
-      return new Migrations(applied == null ? recordedAt : now, version, applied);
+      return new Migrations(applied == null ? recordedAt : now, version, applied, sown);
     }
 
     public List<HistoryScript.Edit> appliedEdits() {
@@ -157,7 +173,7 @@ public record Merge(
   }
 
   public Migrations migrations() {
-    return migrated == null ? new Migrations(null, null, null) : migrated;
+    return migrated == null ? new Migrations(null, null, null, null) : migrated;
   }
 
   public Merge with(Migrations next) {
@@ -169,7 +185,7 @@ public record Merge(
     return reviewed == null ? Review.NONE : reviewed;
   }
 
-  /** Returns its statements: those of the schema, and then those of the history. */
+  /** Returns its statements: those of the schema, and then those that write rows. */
   public List<Diff.Change> changes() {
     return Stream.concat(proposal.changes().stream(), review().script().statements().stream())
         .toList();

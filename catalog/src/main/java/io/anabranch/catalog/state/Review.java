@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param namedHistory the tables that its request named as a migration tool's; null if there is
  *     none
  * @param histories set only by 0.5.0, if the branch cluster answered
- * @param carried the history that commits with the swap; null if there is none
+ * @param carried the history and seed rows that commit with the swap; null if there is none
  */
 public record Review(
     Set<Waiver> waived,
@@ -76,7 +76,7 @@ public record Review(
         waivingUsers,
         namedHistory,
         histories,
-        script.edits().isEmpty() ? null : script);
+        script.isEmpty() ? null : script);
   }
 
   public Review waiving(Waiver waiver) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure logged before any shard is asked to cancel
  * @param rider null unless it has asked for the rows of its transaction
  * @param pinnings by shard, the history that a branch takes with its base; null if there is none
+ * @param seeding null unless the branch has or gets seed rows
  */
 public record Switch(
     long id,
@@ -26,7 +27,10 @@ public record Switch(
     long longestBlockMicros,
     @Nullable Failure failure,
     @Nullable Rider rider,
-    @Nullable List<HistoryRequests.Pinning> pinnings) {
+    @Nullable List<HistoryRequests.Pinning> pinnings,
+    @Nullable Seeding seeding) {
+  /** What each shard does to a branch's seed rows, and all that it has afterwards. */
+  public record Seeding(List<HistoryRequests.Planting> shards, List<Seed> after) {}
 
   /** Where the transaction stands whose rows commit with the switch. */
   public enum Rider {
@@ -37,7 +41,7 @@ public record Switch(
   }
 
   public Switch(long id, DatabaseId database, SwitchPlan plan, List<SqlNotice> notices) {
-    this(id, database, plan, notices, 0, 0, 0, null, null, null);
+    this(id, database, plan, notices, 0, 0, 0, null, null, null, null);
   }
 
   public Switch pinning(List<HistoryRequests.Pinning> byShard) {
@@ -51,11 +55,32 @@ public record Switch(
         longestBlockMicros,
         failure,
         rider,
-        byShard.isEmpty() ? null : byShard);
+        byShard.isEmpty() ? null : byShard,
+        seeding);
+  }
+
+  public Switch with(@Nullable Seeding seeds) {
+    return new Switch(
+        id,
+        database,
+        plan,
+        notices,
+        openAttempt,
+        attempts,
+        longestBlockMicros,
+        failure,
+        rider,
+        pinnings,
+        seeds);
+  }
+
+  public boolean differsByShard() {
+    return pinnings != null || seeding != null;
   }
 
   public SwitchPlan planOf(int shard) {
-    return pinnings == null ? plan : plan.with(pinnings.get(shard));
+    SwitchPlan pinned = pinnings == null ? plan : plan.with(pinnings.get(shard));
+    return seeding == null ? pinned : pinned.with(seeding.shards().get(shard));
   }
 
   public Switch attempting(long attempt) {
@@ -69,12 +94,13 @@ public record Switch(
         longestBlockMicros,
         failure,
         rider,
-        pinnings);
+        pinnings,
+        seeding);
   }
 
   public Switch aborted(long blockMicros) {
     return new Switch(
-        id, database, plan, notices, 0, attempts, blockMicros, failure, rider, pinnings);
+        id, database, plan, notices, 0, attempts, blockMicros, failure, rider, pinnings, seeding);
   }
 
   public Switch failed(Failure cause) {
@@ -88,7 +114,8 @@ public record Switch(
         longestBlockMicros,
         cause,
         rider,
-        pinnings);
+        pinnings,
+        seeding);
   }
 
   public Switch with(Rider next) {
@@ -102,6 +129,7 @@ public record Switch(
         longestBlockMicros,
         failure,
         next,
-        pinnings);
+        pinnings,
+        seeding);
   }
 }

@@ -8,6 +8,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.HistoryRequests;
+import io.anabranch.protocol.control.SeedRequests;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,7 @@ public record Task(
    * @param migration true if a migration session sent it
    * @param loading true if a session that loads a dump sent it
    * @param isoIntervals for each statement, whether its IntervalStyle was iso_8601
+   * @param seeds the seed rows of its transaction, if any
    */
   @WireTag(0x4a2363)
   public record RunDdl(
@@ -78,7 +80,8 @@ public record Task(
       @Nullable List<TablePlacement> placements,
       @Nullable Boolean migration,
       @Nullable Boolean loading,
-      @Nullable List<Boolean> isoIntervals)
+      @Nullable List<Boolean> isoIntervals,
+      SeedRequests.@Nullable Seeds seeds)
       implements SwitchCommand {
     public boolean loads() {
       return Boolean.TRUE.equals(loading);

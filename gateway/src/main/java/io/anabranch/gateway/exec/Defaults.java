@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -60,6 +61,10 @@ public final class Defaults {
         type,
         execution -> {
           Session session = Exchange.of(execution).session();
+          OptionalLong seeded = session.work().seeds().draw(counter);
+          if (seeded.isPresent()) {
+            return seeded.getAsLong();
+          }
           Counter planned = known.computeIfAbsent(session.databaseId(), counter);
           Sequences sequences =
               execution.once(

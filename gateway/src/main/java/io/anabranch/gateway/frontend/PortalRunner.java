@@ -12,6 +12,7 @@ import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.gateway.wire.MessageReader;
 import io.anabranch.gateway.wire.MessageWriter;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
@@ -24,6 +25,7 @@ import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
+import io.anabranch.sql.syntax.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -270,6 +272,15 @@ final class PortalRunner {
     }
     if (Migration.makesEditOf(statement.statement(), session)) {
       return UpdateEdits.run(portal, session, plans, alone);
+    }
+    Optional<Table> seeded = Migration.seedsOf(statement.statement(), session);
+    if (seeded.isPresent()) {
+      // It is never alone, since it commits with its edit.
+      return work.seeds()
+          .insert(
+              (Write.Insert) statement.statement(),
+              seeded.get(),
+              () -> plans.start(portal, statement, false));
     }
     return switch (statement.statement()) {
       case Copy.In copy -> copyIn(copy, alone);

@@ -9,6 +9,7 @@ import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.RowBatch;
 import io.anabranch.gateway.exec.ShardStep;
+import io.anabranch.gateway.session.PendingSeeds;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
@@ -113,6 +114,7 @@ final class InsertPlanner {
             late,
             Mover.of(planning.schema(), table, conflicts.assignments()));
     String label = WritePlanner.label("INSERT", table);
+    Table written = table;
     if (insert.rows() instanceof Write.Values) {
       return new WritePlan(
           "INSERT",
@@ -120,7 +122,7 @@ final class InsertPlanner {
           insertion.mover() == null,
           label,
           inputs,
-          execution -> insertion.atOnce(execution, rows.open(execution)));
+          execution -> insertion.atOnce(execution, showingSeeds(written, rows, execution)));
     }
     // DO UPDATE must see all rows together, to refuse one that it would change twice.
     return new WritePlan(
@@ -132,6 +134,18 @@ final class InsertPlanner {
         conflicts.assignments().isEmpty()
             ? execution -> insertion.inBatches(execution, rows.open(execution), returnedTypes)
             : execution -> insertion.atOnce(execution, rows.open(execution)));
+  }
+
+  /** Opens the rows, of which a migration keeps a copy. */
+  private static RowSource showingSeeds(Table table, Relation rows, Execution execution) {
+    PendingSeeds seeds = Exchange.of(execution).session().work().seeds();
+    if (!seeds.isInserting()) {
+      return rows.open(execution);
+    }
+    List<List<Object>> all = new ArrayList<>();
+    rows.open(execution).drain(all::add);
+    seeds.computed(table, all);
+    return RowSource.of(all);
   }
 
   private record Insertion(

@@ -4,10 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.gateway.exec.RowBatch;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
-import io.anabranch.model.expr.Environment;
-import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.RowIds;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -59,7 +56,7 @@ final class FirstRows {
         }
       }
       if (!table.hasPrimaryKey()) {
-        values.addFirst(Evaluator.constant(RowIds.NEXT, List.of(), Environment.DEFAULT));
+        values.addFirst(row.id());
       }
       batch.add(values, 0);
     }

@@ -28,7 +28,8 @@ public final class Migration {
   }
 
   /**
-   * Returns whether the statement is an edit here, and throws if it would write the branch's rows.
+   * Returns whether the statement is an UPDATE that is an edit here, and throws if it would write
+   * rows that no merge carries.
    */
   public static boolean makesEditOf(Statement statement, Session session) {
     if (!isOn(session)) {
@@ -41,8 +42,20 @@ public final class Migration {
         return true;
       }
     }
-    refuseWrites(statement, session);
+    if (seedsOf(statement, session).isEmpty()) {
+      refuseWrites(statement, session);
+    }
     return false;
+  }
+
+  /** Returns the table in which the statement puts seed rows, and throws if it would but cannot. */
+  public static Optional<Table> seedsOf(Statement statement, Session session) {
+    if (!isOn(session) || !(statement instanceof Write.Insert insert) || refills(insert, session)) {
+      return Optional.empty();
+    }
+    Optional<Table> table = dataTable(insert.table().name(), session);
+    table.ifPresent(_ -> SeedRules.requireEdit(insert));
+    return table;
   }
 
   /** No merge would carry it, so production would give the values that it was meant to skip. */
@@ -64,7 +77,11 @@ public final class Migration {
     switch (statement) {
       case Write.Insert insert when refills(insert, session) -> {}
       case Write.Insert insert ->
-          refuse("INSERT into", insert.table().name(), UpdateRules.ON_PRODUCTION, session);
+          refuse(
+              "WITH around an INSERT into",
+              insert.table().name(),
+              UpdateRules.ON_PRODUCTION,
+              session);
       case Write.Update update ->
           refuse("WITH in an UPDATE of", update.table().name(), UpdateRules.BACKFILL, session);
       case Write.Delete delete ->

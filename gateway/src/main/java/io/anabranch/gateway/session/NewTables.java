@@ -4,8 +4,11 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ForeignKey;
+import io.anabranch.model.schema.RowIds;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.Counter;
 import io.anabranch.query.run.RowSizes;
@@ -14,6 +17,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * The rows of the tables that an open transaction creates. No shard has those tables before the
@@ -28,6 +34,10 @@ public final class NewTables {
     private final List<Object> values;
     private final int written;
 
+    /** For a table that ends up without a primary key. */
+    private final Object id =
+        Objects.requireNonNull(Evaluator.constant(RowIds.NEXT, List.of(), Environment.DEFAULT));
+
     private int deleted = Integer.MAX_VALUE;
 
     private Row(Table table, List<Object> values, int written) {
@@ -38,6 +48,10 @@ public final class NewTables {
 
     public List<Object> values() {
       return values;
+    }
+
+    Object id() {
+      return id;
     }
   }
 
@@ -65,6 +79,14 @@ public final class NewTables {
     }
 
     public void apply() {
+      PendingSeeds seeds = session.work().seeds();
+      if (seeds.isInserting()) {
+        seeds.computed(
+            table,
+            added.stream()
+                .map(row -> Stream.concat(row.values.stream(), Stream.of(row.id)).toList())
+                .toList());
+      }
       steps++;
       bytes += addedBytes;
       removed.forEach(row -> row.deleted = steps);
@@ -108,6 +130,10 @@ public final class NewTables {
 
   /** Returns the next value of a serial or identity column. */
   public long next(Table table, Column column) {
+    OptionalLong seeded = session.work().seeds().draw(database -> Counter.of(database, column));
+    if (seeded.isPresent()) {
+      return seeded.getAsLong();
+    }
     drawnFor.put(table.name(), table);
     int nth = drawn.add(new Counted(table.name(), column.name()), 1);
     Counter counter = Counter.of(session.databaseId(), column);

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingDdl {
   /** How much has been collected. */
-  record Mark(int statements, int rows) {}
+  record Mark(int statements, int rows, int seeds) {}
 
   private record Collected(Ddl parsed, DdlRequests.Statement sent) {
     List<SqlNotice> runIn(SchemaEditor editor) {
@@ -69,11 +69,17 @@ final class PendingDdl {
   private long bytes;
   private final List<Collected> statements = new ArrayList<>();
   private final NewTables newTables;
+  private final PendingSeeds seeds;
   private @Nullable Preview preview;
 
   PendingDdl(Session session) {
     this.session = session;
     this.newTables = new NewTables(session);
+    this.seeds = new PendingSeeds(session);
+  }
+
+  PendingSeeds seeds() {
+    return seeds;
   }
 
   NewTables newTables() {
@@ -89,7 +95,7 @@ final class PendingDdl {
   }
 
   Mark mark() {
-    return new Mark(statements.size(), newTables.mark());
+    return new Mark(statements.size(), newTables.mark(), seeds.mark());
   }
 
   void undoTo(Mark mark) {
@@ -98,9 +104,15 @@ final class PendingDdl {
     }
     statements.subList(mark.statements(), statements.size()).clear();
     newTables.undoTo(mark.rows());
+    seeds.undoTo(mark.seeds());
   }
 
   void clear() {
+    seeds.clear();
+    clearDdl();
+  }
+
+  private void clearDdl() {
     if (bytes > 0) {
       session.draws().ddlEnded();
     }
@@ -137,7 +149,7 @@ final class PendingDdl {
     if (statements.size() == 1
         && statement.statement() instanceof Ddl.CreateTable create
         && created(create.name()).isEmpty()) {
-      clear();
+      clearDdl();
     }
   }
 
@@ -151,6 +163,7 @@ final class PendingDdl {
   private static List<RelationName> reshaped(Ddl statement) {
     return switch (statement) {
       case Ddl.DropTable drop -> drop.names();
+      case Ddl.Update update -> List.of(update.write().table().name());
       case Ddl.AlterTable alter
           when !alter.actions().stream().allMatch(TableAction.AddConstraint.class::isInstance) ->
           List.of(alter.name());
@@ -275,6 +288,7 @@ final class PendingDdl {
         .apply(
             session,
             statements.stream().map(Collected::sent).toList(),
+            seeds.toSend(),
             transaction == null
                 ? null
                 : boarding -> {
@@ -328,7 +342,7 @@ final class PendingDdl {
       session.draws().issue(name, rows.schema());
     }
     session.advisoryLocks().bindTo(transaction);
-    transaction.noteDdl(rows.schema(), rows.tables());
+    transaction.noteDdl(rows.schema(), rows.tables(), seeds.tablesIn(rows.schema()));
     transaction.ride(boarding.switchId(), rows.byShard());
   }
 

@@ -12,6 +12,7 @@ import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.control.DdlRequests;
+import io.anabranch.protocol.control.SeedRequests;
 import io.anabranch.protocol.control.SqlUsers;
 import java.time.Duration;
 import java.util.List;
@@ -56,12 +57,19 @@ public final class SchemaChanges {
   List<SqlNotice> apply(
       Session session,
       List<DdlRequests.Statement> statements,
+      SeedRequests.@Nullable Seeds seeds,
       @Nullable Consumer<DdlRequests.Boarding> rider) {
 
     String id = newId();
     var run =
         new DdlRequests.RunDdl(
-            id, session.databaseId(), session.user(), statements, rider != null, POLL_MILLIS);
+            id,
+            session.databaseId(),
+            session.user(),
+            statements,
+            rider != null,
+            POLL_MILLIS,
+            seeds);
 
     long lastNotice = scheduler.nanos();
     for (boolean begun = false; ; begun = true) {

@@ -370,6 +370,7 @@ public final class Work {
             .apply(
                 session,
                 List.of(statement),
+                null,
                 rider == null
                     ? null
                     : boarding -> {
@@ -411,6 +412,10 @@ public final class Work {
         : schema.withTypes(ddl.types()).withDefinitions(ddl.definitions());
   }
 
+  public PendingSeeds seeds() {
+    return ddl.seeds();
+  }
+
   public NewTables newTables() {
     return ddl.newTables();
   }
@@ -441,7 +446,7 @@ public final class Work {
       if (transaction != null || !ddl.isEmpty()) {
         session.cancellation().requireNotDismissed();
       }
-      if (!ddl.isEmpty()) {
+      if (!ddl.isEmpty() || !ddl.seeds().isEmpty()) {
         commitDdl();
         session.confirmation().noteOwnDdl();
       }

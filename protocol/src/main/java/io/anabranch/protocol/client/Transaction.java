@@ -132,8 +132,8 @@ public final class Transaction {
   }
 
   /** Tells a branch's shards what it has done, before it {@linkplain #ride rides} its DDL. */
-  public void noteDdl(Schema after, Set<TableId> newTablesWithRows) {
-    notes.send(after, newTablesWithRows);
+  public void noteDdl(Schema after, Set<TableId> newTablesWithRows, Set<TableId> seeded) {
+    notes.send(after, newTablesWithRows, seeded);
   }
 
   /** Returns a savepoint. */

@@ -95,11 +95,15 @@ final class WriteNotes {
     }
   }
 
-  /** Sends them for a transaction with DDL, which may have put rows in the tables it creates. */
-  void send(Schema afterDdl, Set<TableId> newTablesWithRows) {
+  /**
+   * Sends them for a transaction with DDL, which may have put rows in the tables it creates. Seed
+   * rows merge, and so are not noted.
+   */
+  void send(Schema afterDdl, Set<TableId> newTablesWithRows, Set<TableId> seeded) {
     if (!database.id().equals(DatabaseId.PRODUCTION)) {
       sendUpdates();
-      sendHistory(afterDdl, Sets.union(written.keySet(), newTablesWithRows), true);
+      sendHistory(
+          afterDdl, Sets.difference(Sets.union(written.keySet(), newTablesWithRows), seeded), true);
     }
   }
 

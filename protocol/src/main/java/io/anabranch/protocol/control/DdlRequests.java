@@ -49,7 +49,8 @@ public final class DdlRequests {
       String user,
       List<Statement> statements,
       boolean rides,
-      int waitMillis)
+      int waitMillis,
+      SeedRequests.@Nullable Seeds seeds)
       implements Request<DdlProgress> {}
 
   /** Says that every shard has prepared the transaction's rows, so the change may swap. */

@@ -173,6 +173,7 @@ final class SwitchApplier {
         .unambiguousSince(plan.change())
         .forEach((table, since) -> rewrittenAt.merge(table, since, Math::max));
     plan.repinned().forEach(table -> rewrittenAt.put(table, plan.fromVersion() + 1));
+    plan.seeds().merged().forEach(row -> rewrittenAt.put(row.table(), plan.fromVersion() + 1));
     if (plan.resets()) {
       // Whatever a transaction has read may have come from a row that is gone.
       Objects.requireNonNull(role.database(id)).schema().tables().stream()

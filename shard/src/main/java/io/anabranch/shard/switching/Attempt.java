@@ -425,6 +425,7 @@ final class Attempt {
 
   private boolean preparedFit() {
     return prepared().stream()
+                .filter(transaction -> !transaction.id().equals(Cargoes.idOf(number)))
                 .mapToLong(transaction -> check.touching(transaction.writes().changes()))
                 .sum()
             <= MAX_CHECKED_ROWS

@@ -240,7 +240,11 @@ public final class Switches {
         .thenCompose(_ -> vote(request))
         .exceptionallyCompose(failure ->
             cargo != null && Futures.cause(failure) instanceof SqlException broken
-                ? vote(request).thenApply(vote -> vote.failing(broken.getMessage()))
+                ? vote(request)
+                    .thenApply(vote ->
+                        vote.failing(
+                            broken.getMessage()
+                                + (broken.detail() == null ? "" : ". " + broken.detail())))
                 : CompletableFuture.failedFuture(failure));
   }
 

@@ -23,7 +23,7 @@ public final class UpdateRules {
     return new SqlException(
         SqlState.FEATURE_NOT_SUPPORTED,
         construct + " is not supported in a migration",
-        "A merge carries no rows, so a migration can only update each row from its own columns.",
+        "A merge carries no rows, so a migration can only insert the values that it lists, and update each row from its own columns.",
         hint);
   }
 
