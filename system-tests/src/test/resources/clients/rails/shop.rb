@@ -44,6 +44,11 @@ def fill
   end
 end
 
+def seeded
+  p ActiveRecord::Base.connection.select_rows("SELECT id, name FROM plans ORDER BY id"), Tag.find(100).name
+  p ActiveRecord::Base.connection.select_value("INSERT INTO plans (name) VALUES ('next') RETURNING id")
+end
+
 def failure(&work)
   Customer.transaction(requires_new: true, &work)
   puts "no failure"

@@ -494,6 +494,7 @@ final class ShardPair implements AutoCloseable {
             keepsRows,
             null,
             null,
+            null,
             null));
   }
 

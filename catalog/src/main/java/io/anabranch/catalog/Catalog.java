@@ -46,7 +46,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.control.LayoutRequests;
-import io.anabranch.protocol.control.SeedRequests;
+import io.anabranch.protocol.control.SeedRowRequests;
 import io.anabranch.protocol.control.SqlUsers;
 import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftConfig;
@@ -204,7 +204,7 @@ public final class Catalog implements AutoCloseable {
         Set.of(NodeKind.BRANCH_GATEWAY),
         (_, _, request) -> catalog.production.counter(request.counterId()));
     catalog.serve(
-        SeedRequests.ReadGround.class,
+        SeedRowRequests.ReadGround.class,
         Set.of(NodeKind.BRANCH_GATEWAY),
         (office, _, request) -> office.ddl().ground(request));
     catalog.serve(

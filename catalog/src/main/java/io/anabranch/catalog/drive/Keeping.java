@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -254,6 +255,9 @@ final class Keeping {
       return;
     }
     draft.add(new Edit.RemoveWindow(mergeId));
+    Optional.ofNullable(draft.state().merges().get(mergeId))
+        .filter(merge -> merge.migrations().sown() != null)
+        .ifPresent(merge -> draft.put(merge.with(merge.migrations().withSown(List.of()))));
     if (draft.state().branches().isEmpty()
         && (window.superseded() || window.kept().changesKeys())) {
       Merge merge = draft.state().merge(mergeId);

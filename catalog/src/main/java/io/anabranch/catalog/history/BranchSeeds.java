@@ -21,7 +21,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.HistoryRequests.Planting;
 import io.anabranch.protocol.SwitchPlan;
-import io.anabranch.protocol.control.SeedRequests;
+import io.anabranch.protocol.control.SeedRowRequests;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -128,12 +128,14 @@ public final class BranchSeeds {
         .findFirst();
   }
 
-  public SeedRequests.Ground ground() {
+  public SeedRowRequests.Ground ground() {
+    Set<TableId> created = new HashSet<>();
     Set<TableId> altered = new HashSet<>();
-    Map<Long, SeedRequests.Taken> counters = new HashMap<>();
-    var none = new SeedRequests.Taken(null);
+    Map<Long, SeedRowRequests.Taken> counters = new HashMap<>();
+    var none = new SeedRowRequests.Taken(null);
     for (TableChange table : branch.edits().tables()) {
       if (table instanceof TableChange.Created(Table made)) {
+        created.add(made.id());
         made.columns().stream()
             .filter(column -> column.identity() != null)
             .forEach(column -> counters.put(column.id().value(), none));
@@ -146,8 +148,10 @@ public final class BranchSeeds {
         .forEach(change -> counters.put(change.id(), none));
     seeds
         .highestKept()
-        .forEach((counter, value) -> counters.replace(counter.id(), new SeedRequests.Taken(value)));
-    return new SeedRequests.Ground(branch.version(), altered, counters, unmerged().rowCount());
+        .forEach(
+            (counter, value) -> counters.replace(counter.id(), new SeedRowRequests.Taken(value)));
+    return new SeedRowRequests.Ground(
+        branch.version(), created, altered, counters, unmerged().rowCount());
   }
 
   /**
@@ -157,7 +161,7 @@ public final class BranchSeeds {
    * @param sent the rows that ride it
    */
   public @Nullable Seeding forEdit(
-      SchemaChange change, SchemaChange edits, SeedRequests.@Nullable Seeds sent, int shards) {
+      SchemaChange change, SchemaChange edits, SeedRowRequests.@Nullable Seeds sent, int shards) {
     if (sent == null && seeds.all().isEmpty()) {
       return null;
     }
@@ -169,7 +173,7 @@ public final class BranchSeeds {
     Seeds unmerged = all.only(seed -> !isMerged(seed));
     alteredIn(unmerged, edits)
         .ifPresent(table -> {
-          throw SeedRequests.besideAlteration(table);
+          throw SeedRowRequests.besideAlteration(table);
         });
     requireWithinLimits(unmerged);
     requireNoStandIn(added, unmerged);
@@ -184,7 +188,7 @@ public final class BranchSeeds {
         all.all());
   }
 
-  private List<Seed> parse(SeedRequests.Seeds sent, Schema schema) {
+  private List<Seed> parse(SeedRowRequests.Seeds sent, Schema schema) {
     if (sent.version() != branch.version()) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
@@ -208,14 +212,14 @@ public final class BranchSeeds {
       bytes += Bytes.totalLength(seed.rows());
       entries += seed.rows().size() * (1L + seeds.tableOf(seed).table().indexes().size());
     }
-    if (seeds.rowCount() > SeedRequests.MOST_ROWS) {
-      throw SeedRequests.tooMany(SeedRequests.MOST_ROWS + " seed rows");
+    if (seeds.rowCount() > SeedRowRequests.MOST_ROWS) {
+      throw SeedRowRequests.tooMany(SeedRowRequests.MOST_ROWS + " seed rows");
     }
-    if (bytes > SeedRequests.MOST_BYTES) {
-      throw SeedRequests.tooMany((SeedRequests.MOST_BYTES >> 20) + " MB of seed rows");
+    if (bytes > SeedRowRequests.MOST_BYTES) {
+      throw SeedRowRequests.tooMany((SeedRowRequests.MOST_BYTES >> 20) + " MB of seed rows");
     }
     if (entries > MOST_ENTRIES) {
-      throw SeedRequests.tooMany(MOST_ENTRIES + " seed rows and entries of their indexes");
+      throw SeedRowRequests.tooMany(MOST_ENTRIES + " seed rows and entries of their indexes");
     }
   }
 
@@ -235,7 +239,7 @@ public final class BranchSeeds {
             && column.generated() == null
             && !seed.redrawn().contains(column.id())
             && table.numbers(seed, column).anyMatch(standIns::contains)) {
-          throw SeedRequests.ofStandIn(
+          throw SeedRowRequests.ofStandIn(
               "giving column \"%s\" the serial value of another seed row".formatted(column.name()));
         }
       }

@@ -23,7 +23,7 @@ public final class HistoryCargo {
   private HistoryCargo() {}
 
   /**
-   * Returns one for each shard.
+   * Adds them to the cargo of each shard.
    *
    * @param after the schema that the swap leaves, which may lack some of the tables
    */

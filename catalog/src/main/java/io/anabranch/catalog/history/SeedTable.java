@@ -13,7 +13,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
-import io.anabranch.protocol.control.SeedRequests;
+import io.anabranch.protocol.control.SeedRowRequests;
 import io.anabranch.sql.print.SqlPrinter;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -47,13 +47,13 @@ final class SeedTable {
     return table;
   }
 
-  Seed parse(SeedRequests.Insert insert, long revision) {
+  Seed parse(SeedRowRequests.Insert insert, long revision) {
     int[] places =
         table.columns().stream()
             .mapToInt(column -> insert.columns().indexOf(column.name()))
             .toArray();
     List<Bytes> rows = new ArrayList<>();
-    for (List<SeedRequests.Value> given : insert.rows()) {
+    for (List<SeedRowRequests.Value> given : insert.rows()) {
       List<@Nullable Object> values = new ArrayList<>();
       for (int field = 0; field < places.length; field++) {
         String text = places[field] < 0 ? null : given.get(places[field]).text();

@@ -189,7 +189,7 @@ public final class Seeds {
    * Describes a row of some tables that is not one of these as it was inserted, if there is any.
    */
   public Optional<String> strangerIn(ToolRows production) {
-    Multimap<TableId, Bytes> sown = HashMultimap.create();
+    HashMultimap<TableId, Bytes> sown = HashMultimap.create();
     all.forEach(seed -> sown.putAll(seed.table(), seed.rows()));
     for (ToolRows.Held held : production.all()) {
       Table table = Hidden.strip(held.table());

@@ -30,7 +30,7 @@ import io.anabranch.protocol.control.DdlRequests.PauseBriefly;
 import io.anabranch.protocol.control.DdlRequests.RiderPrepared;
 import io.anabranch.protocol.control.DdlRequests.RunDdl;
 import io.anabranch.protocol.control.DdlRequests.Statement;
-import io.anabranch.protocol.control.SeedRequests;
+import io.anabranch.protocol.control.SeedRowRequests;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -83,7 +83,7 @@ public final class DdlService {
     return new DdlProgress(true, 0, 0, result.schemaVersion(), result.notices(), null);
   }
 
-  public SeedRequests.Ground ground(SeedRequests.ReadGround request) {
+  public SeedRowRequests.Ground ground(SeedRowRequests.ReadGround request) {
     term.confirm();
     // A client may have seen a swap on the shards that the catalog has yet to record.
     CatalogState state =

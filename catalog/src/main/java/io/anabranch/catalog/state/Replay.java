@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies edits to a state, giving a new one. It is the same on every replica. */
@@ -192,10 +194,20 @@ final class Replay {
     return Collections.unmodifiableSequencedMap(kept);
   }
 
+  /** A revert follows its seed rows through the later changes of their tables. */
   private ProductionHistory trimmed(ProductionHistory history) {
+    LongStream sown =
+        windows.keySet().stream()
+            .flatMap(id -> Stream.ofNullable(merges.get(id)))
+            .map(Merge::migrations)
+            .filter(merged -> merged.onto() != null && merged.sown() != null)
+            .mapToLong(Merge.Migrations::sownAt)
+            .filter(version ->
+                version >= history.oldest().version() && version <= history.current().version());
     return history.from(
-        branches.values().stream()
-            .mapToLong(branch -> branch.definition().baseVersion())
+        LongStream.concat(
+                sown,
+                branches.values().stream().mapToLong(branch -> branch.definition().baseVersion()))
             .min()
             .orElse(history.current().version()));
   }

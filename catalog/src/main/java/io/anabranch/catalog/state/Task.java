@@ -8,7 +8,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.HistoryRequests;
-import io.anabranch.protocol.control.SeedRequests;
+import io.anabranch.protocol.control.SeedRowRequests;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +81,7 @@ public record Task(
       @Nullable Boolean migration,
       @Nullable Boolean loading,
       @Nullable List<Boolean> isoIntervals,
-      SeedRequests.@Nullable Seeds seeds)
+      SeedRowRequests.@Nullable Seeds seeds)
       implements SwitchCommand {
     public boolean loads() {
       return Boolean.TRUE.equals(loading);

@@ -10,11 +10,11 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.protocol.Counter;
 import io.anabranch.protocol.DatabaseId;
-import io.anabranch.protocol.control.SeedRequests;
-import io.anabranch.protocol.control.SeedRequests.Ground;
-import io.anabranch.protocol.control.SeedRequests.Insert;
-import io.anabranch.protocol.control.SeedRequests.Seeds;
-import io.anabranch.protocol.control.SeedRequests.Value;
+import io.anabranch.protocol.control.SeedRowRequests;
+import io.anabranch.protocol.control.SeedRowRequests.Ground;
+import io.anabranch.protocol.control.SeedRowRequests.Insert;
+import io.anabranch.protocol.control.SeedRowRequests.Seeds;
+import io.anabranch.protocol.control.SeedRowRequests.Value;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.time.ZoneOffset;
@@ -73,14 +73,19 @@ public final class PendingSeeds {
           session
               .services()
               .schemaChanges()
-              .ask(new SeedRequests.ReadGround(session.databaseId()), false);
+              .ask(new SeedRowRequests.ReadGround(session.databaseId()), false);
     }
-    if (ground.altered().contains(table.id())) {
-      throw SeedRequests.besideAlteration(table.name());
+    Work work = session.work();
+    if (work.newTable(insert.table().name()).isEmpty()) {
+      if (ground.altered().contains(table.id())
+          || (work.changes(table.id()) && !ground.created().contains(table.id()))) {
+        throw SeedRowRequests.besideAlteration(table.name());
+      }
+      work.requireUnchanged(table.id());
     }
     List<List<Term>> terms = ((Write.Values) insert.rows()).rows();
-    if (ground.rows() + rowCount + terms.size() > SeedRequests.MOST_ROWS) {
-      throw SeedRequests.tooMany(SeedRequests.MOST_ROWS + " seed rows");
+    if (ground.rows() + rowCount + terms.size() > SeedRowRequests.MOST_ROWS) {
+      throw SeedRowRequests.tooMany(SeedRowRequests.MOST_ROWS + " seed rows");
     }
     var run = new Running(ground, table);
     Schema schema = session.work().visibleSchema();
@@ -134,7 +139,7 @@ public final class PendingSeeds {
     if (!isOwn(running.ground, counter.id())) {
       return OptionalLong.empty();
     }
-    SeedRequests.Taken earlier = running.ground.ownCounters().get(counter.id());
+    SeedRowRequests.Taken earlier = running.ground.ownCounters().get(counter.id());
     if (earlier != null && earlier.highest() != null) {
       highest.merge(counter.id(), earlier.highest(), Math::max);
     }
@@ -167,8 +172,8 @@ public final class PendingSeeds {
       values.add(new Value(text));
     }
     // Text may be several times as long as what is stored, which the catalog limits.
-    if (characters > 2L * SeedRequests.MOST_BYTES) {
-      throw SeedRequests.tooMany((SeedRequests.MOST_BYTES >> 20) + " MB of seed rows");
+    if (characters > 2L * SeedRowRequests.MOST_BYTES) {
+      throw SeedRowRequests.tooMany((SeedRowRequests.MOST_BYTES >> 20) + " MB of seed rows");
     }
     if (!(mayJoin
         && inserts.getLast().kept().equals(kept)

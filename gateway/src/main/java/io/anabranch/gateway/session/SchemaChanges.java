@@ -12,7 +12,7 @@ import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.control.DdlRequests;
-import io.anabranch.protocol.control.SeedRequests;
+import io.anabranch.protocol.control.SeedRowRequests;
 import io.anabranch.protocol.control.SqlUsers;
 import java.time.Duration;
 import java.util.List;
@@ -57,7 +57,7 @@ public final class SchemaChanges {
   List<SqlNotice> apply(
       Session session,
       List<DdlRequests.Statement> statements,
-      SeedRequests.@Nullable Seeds seeds,
+      SeedRowRequests.@Nullable Seeds seeds,
       @Nullable Consumer<DdlRequests.Boarding> rider) {
 
     String id = newId();

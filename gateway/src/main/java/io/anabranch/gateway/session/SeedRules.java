@@ -9,7 +9,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
-import io.anabranch.protocol.control.SeedRequests;
+import io.anabranch.protocol.control.SeedRowRequests;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ final class SeedRules {
   /** Refuses one whose rows would depend on the branch's. */
   static void requireEdit(Write.Insert insert) {
     if (!VersionGate.allows(7)) {
-      throw SeedRequests.refusal(
+      throw SeedRowRequests.refusal(
           "INSERT", "The cluster does not use version 7 yet.", "Run: anabranch upgrade finish");
     }
     if (!(insert.rows() instanceof Write.Values(List<List<Term>> rows))) {
@@ -40,7 +40,7 @@ final class SeedRules {
         throw refusal("a subquery in an INSERT");
       }
       if (value.calls("nextval")) {
-        throw SeedRequests.refusal(
+        throw SeedRowRequests.refusal(
             "nextval() in an INSERT",
             "It would give the branch's value.",
             "Make it the column's default.");
@@ -49,7 +49,7 @@ final class SeedRules {
   }
 
   private static SqlException refusal(String construct) {
-    return SeedRequests.refusal(
+    return SeedRowRequests.refusal(
         construct,
         "A merge copies no row from a branch, so a migration can only insert the values that it lists.",
         "Use a plain INSERT ... VALUES, or merge the rest and then run it on production.");
@@ -84,7 +84,7 @@ final class SeedRules {
       value = cast.operand();
     }
     if (value != null && !(SequenceCalls.is(value) && column.type().isInteger())) {
-      throw SeedRequests.refusal(
+      throw SeedRowRequests.refusal(
           "an INSERT that leaves out column \"" + column.name() + "\"",
           "Its default computes with nextval().",
           "Give the column a value.");
@@ -107,7 +107,7 @@ final class SeedRules {
                           || name.name().equals(insert.table().alias())));
       if (standsIn
           && insert.returning().stream().anyMatch(output -> output.value().contains(shows))) {
-        throw SeedRequests.ofStandIn(
+        throw SeedRowRequests.ofStandIn(
             "RETURNING \"%s\" of production's table \"%s\"".formatted(column.name(), table.name()));
       }
     }

@@ -311,6 +311,10 @@ public final class Work {
     }
   }
 
+  boolean changes(TableId table) {
+    return ddl.changes(table);
+  }
+
   /** Refuses a statement on a table that the waiting DDL changes. */
   public void requireUnchanged(@Nullable TableId table) {
     if (table != null && ddl.changes(table)) {

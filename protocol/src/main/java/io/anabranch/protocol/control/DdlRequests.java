@@ -50,7 +50,7 @@ public final class DdlRequests {
       List<Statement> statements,
       boolean rides,
       int waitMillis,
-      SeedRequests.@Nullable Seeds seeds)
+      SeedRowRequests.@Nullable Seeds seeds)
       implements Request<DdlProgress> {}
 
   /** Says that every shard has prepared the transaction's rows, so the change may swap. */

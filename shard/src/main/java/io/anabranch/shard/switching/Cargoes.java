@@ -23,6 +23,7 @@ import io.anabranch.store.Snapshot;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Prepares the rows that an attempt carries, as a rider of that attempt alone. So whatever stands
@@ -99,7 +100,10 @@ public final class Cargoes {
                     .thenApply(_ -> firstRows))
             .thenCompose(firstRows -> {
               transaction.requireAlive();
-              new KeyFit(term, DatabaseId.PRODUCTION, record.activePlan()).require(firstRows);
+              new KeyFit(term, DatabaseId.PRODUCTION, record.activePlan())
+                  .require(
+                      Stream.concat(transaction.writes().changes().stream(), firstRows.stream())
+                          .toList());
               return participation.prepareRider(
                   transaction,
                   new Prepared.Rider(

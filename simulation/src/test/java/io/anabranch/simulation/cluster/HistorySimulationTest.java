@@ -1,6 +1,7 @@
 package io.anabranch.simulation.cluster;
 
 import io.anabranch.api.ApiException;
+import io.anabranch.api.Diff;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
@@ -14,6 +15,7 @@ import io.anabranch.simulation.World;
 import io.anabranch.simulation.cluster.Migrations.Seen;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +39,7 @@ class HistorySimulationTest {
   private static final Set<String> OVERTAKEN =
       Set.of(
           SqlState.DUPLICATE_COLUMN.code(),
+          SqlState.DUPLICATE_TABLE.code(),
           SqlState.UNDEFINED_COLUMN.code(),
           SqlState.UNIQUE_VIOLATION.code(),
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.code());
@@ -56,7 +59,34 @@ class HistorySimulationTest {
         "move");
   }
 
-  private static final class Scenario implements Consumer<World> {
+  @Test
+  void soItDoesIfThoseAreSeedRows() {
+    Seeds.runInForks(
+        Math.max(16, Runtime.getRuntime().availableProcessors()),
+        WithSeeds.class,
+        "merged seeds",
+        "reverted seeds",
+        "seeds in a new table",
+        "needs a new branch",
+        "rebased",
+        "reset",
+        "paused",
+        "past",
+        "move");
+  }
+
+  private static final class WithSeeds extends Scenario {
+    @Override
+    boolean withSeeds() {
+      return true;
+    }
+  }
+
+  private static class Scenario implements Consumer<World> {
+    boolean withSeeds() {
+      return false;
+    }
+
     @Override
     public void accept(World world) {
       var retention = new LogRetention(world.chance(0.2) ? 8 << 10 : 1 << 30, Duration.ofDays(1));
@@ -66,7 +96,8 @@ class HistorySimulationTest {
               ? Cluster.moving(world, retention, 3)
               : Cluster.sometimesBuildingAhead(world, retention)) {
         world.run(
-            Duration.ofMinutes(10), director -> new Team(world, cluster, director).play(moves));
+            Duration.ofMinutes(10),
+            director -> new Team(world, cluster, director, withSeeds()).play(moves));
       }
     }
   }
@@ -77,14 +108,18 @@ class HistorySimulationTest {
     private final SimulatedProcess director;
     private final Client client;
     private final Migrations migrations;
+
+    /** The branches whose last merge carried seed rows. */
+    private final Set<String> withSeeds = new HashSet<>();
+
     private boolean over;
 
-    Team(World world, Cluster cluster, SimulatedProcess director) {
+    Team(World world, Cluster cluster, SimulatedProcess director, boolean withSeeds) {
       this.world = world;
       this.cluster = cluster;
       this.director = director;
       client = new Client(world, cluster, director);
-      migrations = new Migrations(world.pick(List.of(Migrations.Tool.values())));
+      migrations = new Migrations(world.pick(List.of(Migrations.Tool.values())), withSeeds);
     }
 
     void play(boolean moves) {
@@ -132,6 +167,10 @@ class HistorySimulationTest {
       sql.run(
           "UPDATE t%d SET n = coalesce(n, 0) + 1 WHERE id = %d"
               .formatted(world.random().nextInt(Migrations.TABLES), world.random().nextInt(2, 21)));
+      if (migrations.withSeeds()) {
+        sql.run("INSERT INTO plans (n) VALUES (0), (0)");
+        sql.run("DELETE FROM plans WHERE mark IS NULL AND id % 2 = " + world.random().nextInt(2));
+      }
     }
 
     private void audit(SqlConnection sql) {
@@ -141,6 +180,37 @@ class HistorySimulationTest {
           seen.run().stream().distinct().count() == seen.run().size(), "none runs twice", seen);
       List<List<String>> tests = sql.run("SELECT id FROM t0 WHERE id < 0");
       world.check(tests.isEmpty(), "a test's row stays on its branch", tests);
+      if (migrations.withSeeds()) {
+        auditSeeds(sql);
+      }
+    }
+
+    private void auditSeeds(SqlConnection sql) {
+      List<List<String>> tests = sql.run("SELECT * FROM plans WHERE n < 0");
+      world.check(tests.isEmpty(), "what a test does to seed rows stays on its branch", tests);
+      int n =
+          world.pick(
+              IntStream.range(0, Migrations.COUNT)
+                  .filter(migrations::createsTable)
+                  .boxed()
+                  .toList());
+      try {
+        List<String> found = sql.run(Migrations.seedsOf(n)).getFirst();
+        world.check(
+            found.equals(Migrations.seedsExpected()), "a table comes with its seed rows", n, found);
+        world.count("seeds in a new table");
+      } catch (SqlConnection.Failure e) {
+        if (!e.state.equals(SqlState.UNDEFINED_TABLE.code())) {
+          throw e;
+        }
+      }
+    }
+
+    /** The feed brings a live branch the seed rows of other merges, as it does any rows. */
+    private List<Integer> withoutSeeds(List<Integer> all) {
+      return migrations.withSeeds()
+          ? all.stream().filter(n -> n >= 0 && !migrations.seeds(n)).toList()
+          : all;
     }
 
     /** A paused branch, and one of the past, must not stand between a schema and its history. */
@@ -175,7 +245,11 @@ class HistorySimulationTest {
         String branch = developer + "-" + round;
         create(branch);
         Seen base = look(branch);
-        world.check(base.listed().equals(base.run()), "a branch lists what it has", branch, base);
+        world.check(
+            withoutSeeds(base.listed()).equals(withoutSeeds(base.run())),
+            "a branch lists what it has",
+            branch,
+            base);
         do {
           pause();
           edit(branch);
@@ -186,12 +260,16 @@ class HistorySimulationTest {
           }
           pause();
           if (merge(branch) && world.chance(0.3)) {
+            boolean seeded = withSeeds.contains(branch);
             pause();
             if (succeeds(
                 () ->
                     client.finish(
                         client.call(Endpoint.MERGE_REVERT, branch, Messages.Revert.PLAIN)))) {
               world.count("reverted");
+              if (seeded) {
+                world.count("reverted seeds");
+              }
             }
           }
         } while (world.chance(0.3));
@@ -207,7 +285,7 @@ class HistorySimulationTest {
       List<Integer> listed = seen.listed();
       if (!listed.isEmpty() && world.chance(0.25)) {
         int n = migrations.isLinear() ? listed.getLast() : world.pick(listed);
-        if (!Migrations.rewrites(n)) {
+        if (!Migrations.rewrites(n) && !migrations.seeds(n)) {
           onBranch(
                   branch,
                   sql ->
@@ -225,6 +303,20 @@ class HistorySimulationTest {
       }
       if (world.chance(0.3)) {
         onBranch(branch, sql -> sql.run("INSERT INTO t0 (id) VALUES (-1) ON CONFLICT DO NOTHING"));
+      }
+      if (migrations.withSeeds() && world.chance(0.4)) {
+        String test =
+            world.pick(
+                List.of(
+                    "INSERT INTO plans (n) VALUES (-1)",
+                    "UPDATE plans SET n = -1 WHERE mark >= 0",
+                    "DELETE FROM plans WHERE mark >= 0 AND id % 2 = 0"));
+        onBranch(branch, sql -> sql.run(test));
+        if (world.chance(0.5)
+            && succeeds(() ->
+                client.finish(client.call(Endpoint.RESET, branch, new Messages.Reset(null))))) {
+          world.count("reset");
+        }
       }
     }
 
@@ -265,6 +357,12 @@ class HistorySimulationTest {
           client.callUntil(Endpoint.MERGE_WAIT, branch, Messages.Empty.EMPTY, MergeStatus::settled);
       world.check(merge.state() != MergeStatus.State.BLOCKED, "nothing blocks a merge", merge);
       world.count(merge.state() == MergeStatus.State.MERGED ? "merged" : "overtaken in the queue");
+      withSeeds.remove(branch);
+      if (merge.state() == MergeStatus.State.MERGED
+          && merge.changes().stream().anyMatch(change -> change.object().startsWith(Diff.SEEDS))) {
+        withSeeds.add(branch);
+        world.count("merged seeds");
+      }
       return merge.state() == MergeStatus.State.MERGED;
     }
 

@@ -2,6 +2,7 @@ package io.anabranch.simulation.cluster;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.HashMultiset;
 import io.anabranch.gateway.frontend.SqlConnection;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,8 +14,13 @@ import java.util.stream.Stream;
 /**
  * An application's migrations, and the tool that lists them. Each leaves a value of its own in the
  * first row of a table, so one query shows both what is listed and what has taken effect.
+ *
+ * @param withSeeds whether some leave seed rows in a busy table instead, and in one that they
+ *     create
  */
-record Migrations(Tool tool) {
+record Migrations(Tool tool, boolean withSeeds) {
+  private static final int SEED_ROWS = 4;
+
   static final int COUNT = 12;
   static final int TABLES = 3;
 
@@ -75,6 +81,10 @@ record Migrations(Tool tool) {
           "INSERT INTO t%d (id) SELECT generate_series(1, 20) ON CONFLICT DO NOTHING"
               .formatted(table));
     }
+    if (withSeeds) {
+      statements.add(
+          "CREATE TABLE IF NOT EXISTS plans (id bigserial PRIMARY KEY, mark int, n int)");
+    }
     return statements;
   }
 
@@ -85,6 +95,34 @@ record Migrations(Tool tool) {
   /** Such a migration does harm if it runs twice, and has no way back but a revert. */
   static boolean rewrites(int n) {
     return n % 4 == 1;
+  }
+
+  boolean seeds(int n) {
+    return withSeeds && (n % 4 == 3 || n == 0);
+  }
+
+  /** Returns the query for the rows that a migration gives its new table, and the busy one. */
+  static String seedsOf(int n) {
+    return "SELECT (SELECT string_agg(id || ':' || mark, ' ' ORDER BY id) FROM s%1$d), (SELECT count(*) FROM plans WHERE mark = %1$d)"
+        .formatted(n);
+  }
+
+  static List<String> seedsExpected() {
+    return List.of("1:7 2:8 3:9", Integer.toString(SEED_ROWS));
+  }
+
+  boolean createsTable(int n) {
+    return seeds(n) && n % 8 != 7;
+  }
+
+  private String seeding(int n) {
+    String table =
+        "CREATE TABLE s%1$d (id serial PRIMARY KEY, mark int); INSERT INTO s%1$d (mark) VALUES (7), (8), (9); "
+            .formatted(n);
+    return "SET LOCAL anabranch.migration = on; "
+        + (createsTable(n) ? table : "")
+        + "INSERT INTO plans (mark) VALUES "
+        + String.join(", ", Collections.nCopies(SEED_ROWS, "(" + n + ")"));
   }
 
   private static long mark(int n) {
@@ -99,8 +137,7 @@ record Migrations(Tool tool) {
                 ? "ADD c%d bigint GENERATED ALWAYS AS (id * %d000) STORED"
                 : "ADD c%d bigint DEFAULT %d000";
     return transaction(
-        n,
-        change.formatted(n, mark(n)),
+        seeds(n) ? seeding(n) : altering(n, change.formatted(n, mark(n))),
         tool.listing
             .replace("'N'", "'" + n + "'")
             .replace("VN.", "V" + n + ".")
@@ -113,18 +150,27 @@ record Migrations(Tool tool) {
             ? "UPDATE alembic_version SET version_num = '%d' WHERE version_num = '%d'"
                 .formatted(n, n + 1)
             : "DELETE FROM %s WHERE %s = '%d'".formatted(tool.table(), tool.column, n);
-    return transaction(n, "DROP c" + n, striking);
+    return transaction(altering(n, "DROP c" + n), striking);
   }
 
-  private static String transaction(int n, String change, String history) {
-    return "BEGIN; ALTER TABLE t%d %s; %s; COMMIT".formatted(n % TABLES, change, history);
+  private static String altering(int n, String change) {
+    return "ALTER TABLE t%d %s".formatted(n % TABLES, change);
+  }
+
+  private static String transaction(String change, String history) {
+    return "BEGIN; %s; %s; COMMIT".formatted(change, history);
   }
 
   Seen look(SqlConnection sql) {
     List<String> row =
         sql.run(
-                "SELECT (SELECT string_agg(%s, ' ') FROM %s), t0.*, t1.*, t2.* FROM t0, t1, t2 WHERE t0.id = 1 AND t1.id = 1 AND t2.id = 1"
-                    .formatted(tool.column, tool.table()))
+                "SELECT (SELECT string_agg(%s, ' ') FROM %s), %s, t0.*, t1.*, t2.* FROM t0, t1, t2 WHERE t0.id = 1 AND t1.id = 1 AND t2.id = 1"
+                    .formatted(
+                        tool.column,
+                        tool.table(),
+                        withSeeds
+                            ? "(SELECT string_agg(mark::text, ' ') FROM plans WHERE mark >= 0)"
+                            : "NULL"))
             .getFirst();
     Stream<Integer> listed =
         Stream.ofNullable(row.getFirst())
@@ -132,8 +178,15 @@ record Migrations(Tool tool) {
             .map(Integer::valueOf)
             .flatMap(n -> isLinear() ? IntStream.range(0, n).boxed() : Stream.of(n));
     List<Integer> run = new ArrayList<>();
+    HashMultiset<Integer> seeded = HashMultiset.create();
+    Stream.ofNullable(row.get(1))
+        .flatMap(marks -> Stream.of(marks.split(" ")))
+        .forEach(n -> seeded.add(Integer.valueOf(n)));
+    // A part of a migration's rows counts as a run of one that is never listed.
+    seeded.forEachEntry((n, rows) ->
+        run.addAll(rows % SEED_ROWS == 0 ? Collections.nCopies(rows / SEED_ROWS, n) : List.of(-1)));
     row.stream()
-        .skip(1)
+        .skip(2)
         .filter(Objects::nonNull)
         .map(Long::valueOf)
         .forEach(value -> {

@@ -14,6 +14,11 @@ class AlembicMigrationsTest extends MigrationToolCase {
   }
 
   @Test
+  void seedRowsMergeAndRevert() throws Exception {
+    assertSeedRowsMergeAndRevert(Migrator.ALEMBIC, "revisions/versions");
+  }
+
+  @Test
   void aDataMigrationIsNotMergedUnasked() throws Exception {
     assertADataMigrationIsNotMergedUnasked(Migrator.ALEMBIC, "revisions/versions");
   }

@@ -14,6 +14,11 @@ class DjangoMigrationsTest extends MigrationToolCase {
   }
 
   @Test
+  void seedRowsMergeAndRevert() throws Exception {
+    assertSeedRowsMergeAndRevert(Migrator.DJANGO, "shop/migrations");
+  }
+
+  @Test
   void aDataMigrationIsNotMergedUnasked() throws Exception {
     assertADataMigrationIsNotMergedUnasked(Migrator.DJANGO, "shop/migrations");
   }

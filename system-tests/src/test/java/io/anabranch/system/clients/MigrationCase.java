@@ -14,6 +14,7 @@ import io.anabranch.system.edits.Control;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -59,6 +60,10 @@ abstract class MigrationCase {
     api.await(api.createBranch(name, false, null), _ -> {});
     api.waitForBranch(name);
     return name;
+  }
+
+  URI migrationUrl(String branch) {
+    return URI.create(cluster.ok("url", branch, "--migration").get("url").asText());
   }
 
   /** Merges a branch that has run a migration. */

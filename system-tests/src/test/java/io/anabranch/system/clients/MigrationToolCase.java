@@ -138,6 +138,35 @@ abstract class MigrationToolCase extends MigrationCase {
     assertThat(cluster.run("record-migrations", "fill").exitCode()).isEqualTo(3);
   }
 
+  /** The migration fills a table that it creates, and adds to one that production is writing. */
+  void assertSeedRowsMergeAndRevert(Migrator tool, String migrations) throws Exception {
+    Path project = folder.resolve("seeds-" + tool.label());
+    tool.install(project, true);
+    tool.migrate(migrationUrl(branch("base")), project);
+    release("base");
+    cluster.execute(PRODUCTION, "INSERT INTO people (name, age) VALUES ('0', 0)");
+    Files.copy(
+        Migrator.PROJECTS.resolve("seeds/" + tool.label() + ".py"),
+        project.resolve(migrations).resolve("4_seed.py"));
+    var released = new AtomicBoolean();
+    Future<Integer> updates = threads.submit(() -> renameUntil(released));
+    assertThat(tool.migrate(migrationUrl(branch("seed")), project)).isOne();
+    release("seed");
+    released.set(true);
+    assertThat(updates.get()).isPositive();
+
+    for (String database : List.of(PRODUCTION, "seed")) {
+      assertThat(cluster.query(database, "SELECT id, name FROM plans ORDER BY id"))
+          .containsExactly("1|free", "2|team", "3|it's big");
+      assertThat(cluster.query(database, "SELECT name FROM people WHERE age > 0 ORDER BY age"))
+          .containsExactly("system", "support");
+      assertThat(tool.migrate(cluster.url(database), project)).isZero();
+    }
+    revert("seed");
+    assertThat(cluster.query(PRODUCTION, "SELECT id FROM people")).containsExactly("1");
+    assertThat(tool.migrate(migrationUrl(branch("again")), project)).isOne();
+  }
+
   @AfterEach
   void emptyPostgres() throws Exception {
     try (Connection connection = postgres.connect()) {

@@ -24,6 +24,9 @@ class RailsTest {
     assertThat(runOnBoth(PRODUCTION, "migrate 2")).containsExactly("[]");
     assertThat(runOnBoth(PRODUCTION, "dump")).anyMatch(line -> line.contains("cents > 0"));
     assertThat(runOnBoth(PRODUCTION, "use")).anyMatch(line -> line.contains("already been taken"));
+
+    migrateAndMerge(3);
+    assertThat(runOnBoth(PRODUCTION, "seeded")).contains("\"seeded\"", "3");
   }
 
   private static void migrateAndMerge(int version) throws Exception {
@@ -37,7 +40,12 @@ class RailsTest {
 
   private static List<String> runOnBoth(String database, String step) throws Exception {
     List<String> ours =
-        run(URI.create(cluster.url(database) + "?options=-c%20anabranch.placement%3Dsingle"), step);
+        run(
+            URI.create(
+                cluster.url(database)
+                    + "?options=-c%20anabranch.placement%3Dsingle"
+                    + (step.equals("migrate 3") ? "%20-c%20anabranch.migration%3Don" : "")),
+            step);
     assertThat(ours).containsExactlyElementsOf(run(URI.create(postgres.url()), step));
     return ours;
   }

@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * In a migration session an UPDATE is an edit, and no other write of the application's rows runs.
+ * In a migration session an UPDATE is an edit, and no write but an INSERT of seed rows runs
+ * besides.
  */
 class MigrationSessionsTest {
   /** An UPDATE that mends a misfit writes what a column is filled from, and not that column. */
@@ -283,13 +284,13 @@ class MigrationSessionsTest {
   void everyOtherWriteFailsWithAHintAndLeavesNothing() {
     for (String write :
         List.of(
-            "INSERT INTO @ VALUES (9)",
+            "INSERT INTO @ SELECT 9",
             "DELETE FROM @ WHERE n > 1",
             "TRUNCATE @",
             "COPY @ FROM STDIN",
             "WITH u AS (UPDATE @ SET n = 1 RETURNING id) SELECT * FROM u",
             "WITH d AS (DELETE FROM @) UPDATE django_migrations SET name = ''",
-            "CREATE TABLE seeds (id int PRIMARY KEY); INSERT INTO seeds VALUES (1)",
+            "CREATE TABLE seeds (id int PRIMARY KEY); INSERT INTO seeds SELECT id FROM @",
             "ALTER TABLE @ ADD x int; INSERT INTO @ (id, x) VALUES (9, 9)",
             "UPDATE @ SET n = 1 WHERE id = 1",
             "UPDATE @ SET n = 1 WHERE id IN (1, 2) AND n > 0",
@@ -349,7 +350,8 @@ class MigrationSessionsTest {
   @Test
   void aToolsTableOfAnotherNameIsWrittenOnceItIsNamed() throws SQLException {
     String insert = "INSERT INTO \"our log\" VALUES ('ran')";
-    assertThatThrownBy(() -> migrate(name, insert)).hasMessageContaining("history_tables");
+    assertThatThrownBy(() -> migrate(name, "DELETE FROM \"our log\""))
+        .hasMessageContaining("history_tables");
     String url =
         cluster.ok("url", name, "--migration", "--history-table", "our log").get("url").asText();
     Database.of(url, List.of()).execute(insert, "UPDATE " + name + " SET n = 0");

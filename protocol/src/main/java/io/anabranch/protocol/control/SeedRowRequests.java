@@ -12,14 +12,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How a branch's gateway makes an edit of a migration's INSERT, from version 7. */
-public final class SeedRequests {
+public final class SeedRowRequests {
   /** A shard commits them in one step. */
   public static final int MOST_ROWS = 10_000;
 
   /** A revert reads a table of them as it would a history. */
   public static final int MOST_BYTES = HistoryRequests.MOST_BYTES;
 
-  private SeedRequests() {}
+  private SeedRowRequests() {}
 
   /** Asks what a gateway cannot tell from a branch's schema. */
   public record ReadGround(DatabaseId branch) implements Request<Ground> {}
@@ -34,7 +34,11 @@ public final class SeedRequests {
    * @param rows how many seed rows it has
    */
   public record Ground(
-      long version, Set<TableId> altered, Map<Long, Taken> ownCounters, int rows) {}
+      long version,
+      Set<TableId> created,
+      Set<TableId> altered,
+      Map<Long, Taken> ownCounters,
+      int rows) {}
 
   /** The highest value that was taken, if any. */
   public record Taken(@Nullable Long highest) {}
