@@ -77,14 +77,15 @@ final class FirstRows {
     return batches.stream().map(batch -> batch.target().table().id()).collect(Collectors.toSet());
   }
 
-  Map<Integer, Map<TableId, List<Bytes>>> byShard() {
+  /** Takes the tables of seed rows, which have limits of their own. */
+  Map<Integer, Map<TableId, List<Bytes>>> byShard(Set<TableId> seeded) {
     var byShard = new HashMap<Integer, Map<TableId, List<Bytes>>>();
     for (int shard = 0; shard < shardCount; shard++) {
       long entries = 0;
       for (RowBatch batch : batches) {
         Table table = batch.target().table();
         List<Bytes> rows = batch.rowsOn(shard);
-        entries += rows.size() * (1L + table.indexes().size());
+        entries += seeded.contains(table.id()) ? 0 : rows.size() * (1L + table.indexes().size());
         if (!rows.isEmpty()) {
           byShard.computeIfAbsent(shard, _ -> new HashMap<>()).put(table.id(), rows);
         }

@@ -342,8 +342,9 @@ final class PendingDdl {
       session.draws().issue(name, rows.schema());
     }
     session.advisoryLocks().bindTo(transaction);
-    transaction.noteDdl(rows.schema(), rows.tables(), seeds.tablesIn(rows.schema()));
-    transaction.ride(boarding.switchId(), rows.byShard());
+    Set<TableId> seeded = seeds.tablesIn(rows.schema());
+    transaction.noteDdl(rows.schema(), rows.tables(), seeded);
+    transaction.ride(boarding.switchId(), rows.byShard(seeded));
   }
 
   static SqlException overtaken() {

@@ -94,6 +94,8 @@ public final class PendingSeeds {
     Set<Column> drawn = new HashSet<>();
     terms.forEach(row -> drawn.addAll(SeedRules.drawn(insert, table, row)));
     SeedRules.requireUnreturned(insert, table, Sets.filter(drawn, isOwn.negate()::test));
+    work.requireWritable("INSERT");
+    work.transaction().noteSeeds();
     running = run;
     try {
       T result = statement.get();

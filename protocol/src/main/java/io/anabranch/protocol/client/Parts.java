@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The shards that a transaction has reached, which hear from the gateway until it leaves them. */
 final class Parts {
@@ -38,6 +39,7 @@ final class Parts {
 
   private final ClusterClient cluster;
   private final TransactionId id;
+  private @Nullable Boolean seeds;
   private final SortedMap<Integer, Part> parts = new TreeMap<>();
 
   Parts(ClusterClient cluster, TransactionId id) {
@@ -65,8 +67,12 @@ final class Parts {
   Step step(int shard, int number) {
     Part part = parts.get(shard);
     return part == null || !part.hasEffects()
-        ? new Step(id, 0, number, 0)
-        : new Step(id, part.token, number, part.keepThrough);
+        ? new Step(id, 0, number, 0, seeds)
+        : new Step(id, part.token, number, part.keepThrough, seeds);
+  }
+
+  void noteSeeds() {
+    seeds = true;
   }
 
   Part join(int shard) {

@@ -178,6 +178,11 @@ public final class Transaction {
     return () -> shards.forEach(shard -> cluster.router().call(shard, new GiveWay(id), UNDO_WAIT));
   }
 
+  /** Says that its next writes are seed rows, with which it will ride a switch. */
+  public void noteSeeds() {
+    parts.noteSeeds();
+  }
+
   /** Ends a transaction that has committed with its switch. */
   public void arrived() {
     ending.arrived();

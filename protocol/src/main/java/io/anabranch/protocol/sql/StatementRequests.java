@@ -12,6 +12,7 @@ import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.sql.Sheddable.Stake;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -152,11 +153,18 @@ public final class StatementRequests {
    * statement rollback and savepoints safe against lost and late messages.
    *
    * @param token names the transaction's state in one leader's memory; 0 before it has any
+   * @param seeds true once it has seed rows, from version 7. It must then ride a switch, which a
+   *     staged transaction cannot
    */
-  public record Step(TransactionId transaction, long token, int number, int keepThrough) {
+  public record Step(
+      TransactionId transaction, long token, int number, int keepThrough, @Nullable Boolean seeds) {
+    public Step(TransactionId transaction, long token, int number, int keepThrough) {
+      this(transaction, token, number, keepThrough, null);
+    }
+
     /** Returns it as a step that undoes nothing of its own earlier run. */
     public Step keepingItself() {
-      return new Step(transaction, token, number, number);
+      return new Step(transaction, token, number, number, seeds);
     }
   }
 

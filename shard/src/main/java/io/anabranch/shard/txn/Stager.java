@@ -68,7 +68,8 @@ public final class Stager {
     StagingLimits limits = term.shard().stagingLimits();
     long cost = Math.max(transaction.writes().cost(), transaction.locks().cost());
     boolean small = transaction.staging().writes() == null;
-    return cost < (small ? limits.commitCost() : lane.sliceCost())
+    int most = transaction.staging().isPutOff() ? StagingLimits.SEEDS_COST : limits.commitCost();
+    return cost < (small ? most : lane.sliceCost())
         ? null
         : move(transaction, nextPiece(transaction));
   }

@@ -22,6 +22,7 @@ public final class Staging {
   private @Nullable CompletableFuture<Void> moving;
 
   private int moves;
+  private boolean putOff;
   private @Nullable Misses misses;
 
   /** Null unless this leader has staged every piece. */
@@ -39,6 +40,15 @@ public final class Staging {
 
   Staging(MemoryAccount memory) {
     this.memory = memory;
+  }
+
+  /** Keeps the transaction in memory for as long as seed rows can need. */
+  void putOff() {
+    putOff = true;
+  }
+
+  boolean isPutOff() {
+    return putOff;
   }
 
   /** Returns what is staged, or null if the transaction is still small. */

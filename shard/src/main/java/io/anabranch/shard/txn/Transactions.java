@@ -208,6 +208,9 @@ public final class Transactions {
       throw lost();
     }
     transaction.heardFromGateway();
+    if (step.seeds() != null) {
+      transaction.staging().putOff();
+    }
     if (transaction.isNewStep(step.number())) {
       stopStatement(transaction, lost());
       undoAfter(transaction, step.keepThrough());

@@ -282,7 +282,8 @@ class SeedRowsTest extends MigrationCase {
   @ParameterizedTest
   @ValueSource(strings = {"sharded", "single"})
   void aMergeCarriesTenThousandRows(String placement) throws Exception {
-    cluster.execute(PRODUCTION, "SET anabranch.placement = " + placement, CODES);
+    cluster.execute(
+        PRODUCTION, "SET anabranch.placement = " + placement, CODES, "CREATE INDEX ON codes (n)");
     migrate(
         branch("seed"),
         IntStream.range(0, 10_000)
