@@ -307,6 +307,8 @@ public final class Work {
    */
   public void requireNoDdl() {
     if (!ddl.isEmpty()) {
+      // If a newer schema has made the DDL itself fail, that is the error.
+      var _ = ddl.preview();
       throw afterDdl();
     }
   }
