@@ -90,7 +90,8 @@ public final class Cargoes {
       return CompletableFuture.completedFuture(false);
     }
     ShardTransaction transaction = transactions.begin(id, DatabaseId.PRODUCTION, false);
-    SchemaChange change = record.change();
+    transaction.staging().putOff();
+SchemaChange change = record.change();
     CompletableFuture<?> prepared =
         term.onLoop(
                 term.shard().scheduler().offload(() -> FirstRows.checked(change, cargo.inserted())))

@@ -12,7 +12,7 @@ package io.anabranch.shard.term;
 public record StagingLimits(int commitCost, int sliceCost) {
   public static final StagingLimits DEFAULT = new StagingLimits(16_384, 2_048);
 
-  /** What the seed rows of a merge can cost on a branch, where one commit may bring them all. */
+  /** What the seed rows of a merge can cost, all in one commit. */
   public static final int SEEDS_COST = 131_072;
 
   public static final int BYTES_PER_UNIT = 256;

@@ -42,8 +42,8 @@ public final class Staging {
     this.memory = memory;
   }
 
-  /** Keeps the transaction in memory for as long as seed rows can need. */
-  void putOff() {
+  /** Keeps a transaction that must ride a switch in memory, for as long as seed rows can need. */
+  public void putOff() {
     putOff = true;
   }
 
