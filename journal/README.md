@@ -155,6 +155,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [rows-that-stay-behind](rows-that-stay-behind.md) | A merge request judges a branch's writes by their effect |
 | [accepting-the-data-fixes](accepting-the-data-fixes.md) | Other forms of the bugs that 0.4.0 fixed, and the three that showed |
 | [history-with-the-swap](history-with-the-swap.md) | A migration's history commits with its schema |
+| [seed-rows](seed-rows.md) | A migration's INSERT is an edit, and travels with the history |
 | [migration-tools](migration-tools.md) | What eight migration tools needed to run with their defaults |
 | [enum-types](enum-types.md) | Adding or renaming an enum's value rewrites nothing |
 | [enums-encoded-once](enums-encoded-once.md) | A schema or change holds a long enum once, and why the limit still counts it for each column |

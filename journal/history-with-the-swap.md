@@ -27,8 +27,8 @@ dead catalog all just end the attempt. Who waits for the rider's rows makes it a
 The catalog works the rows out anew for each attempt, in its turn, and each shard checks by a digest that the tables are still as they were read. Rows of a table that the same switch alters are
 given in the new schema. In the old one, a Django migration that renames `client` and adds a new `client` would break the unique key.
 
-The rider writes through the same locks and keys as any statement, and no foreign key acts: a revert that removes a permission must not cascade into the application's rows. Seed rows can go the same way.
-They will need a narrower gate than "nobody else writes this table".
+The rider writes through the same locks and keys as any statement, and no foreign key acts: a revert that removes a permission must not cascade into the application's rows. [Seed rows](seed-rows.md) go the same way,
+under a narrower gate than "nobody else writes this table".
 
 ## One rule for conflicts
 
