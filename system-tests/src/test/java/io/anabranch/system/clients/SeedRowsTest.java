@@ -202,6 +202,17 @@ class SeedRowsTest extends MigrationCase {
   }
 
   @Test
+  void ddlThatAnotherChangeOvertakesGivesItsOwnError() throws Exception {
+    cluster.execute(PRODUCTION, CODES, INVOICES);
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      Sql.execute(connection, "BEGIN", "ALTER TABLE codes DROP n");
+      cluster.execute(PRODUCTION, "ALTER TABLE codes DROP n");
+      assertThatThrownBy(() -> Sql.execute(connection, "DELETE FROM invoices"))
+          .hasMessageContaining("column \"n\"");
+    }
+  }
+
+  @Test
   void whatNoMergeCouldCarryIsRefused() throws Exception {
     cluster.execute(PRODUCTION, CODES, PLANS, INVOICES);
     migrate(
