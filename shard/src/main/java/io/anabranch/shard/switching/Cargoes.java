@@ -91,7 +91,7 @@ public final class Cargoes {
     }
     ShardTransaction transaction = transactions.begin(id, DatabaseId.PRODUCTION, false);
     transaction.staging().putOff();
-SchemaChange change = record.change();
+    SchemaChange change = record.change();
     CompletableFuture<?> prepared =
         term.onLoop(
                 term.shard().scheduler().offload(() -> FirstRows.checked(change, cargo.inserted())))

@@ -294,7 +294,12 @@ class SeedRowsTest extends MigrationCase {
   @ValueSource(strings = {"sharded", "single"})
   void aMergeCarriesTenThousandRows(String placement) throws Exception {
     cluster.execute(
-        PRODUCTION, "SET anabranch.placement = " + placement, "CREATE TABLE a_names (code text PRIMARY KEY)", "INSERT INTO a_names SELECT 'c' || n FROM generate_series(0, 9999) n", "CREATE TABLE codes (code text PRIMARY KEY REFERENCES a_names, n int)", "CREATE INDEX ON codes (n)");
+        PRODUCTION,
+        "SET anabranch.placement = " + placement,
+        "CREATE TABLE a_names (code text PRIMARY KEY)",
+        "INSERT INTO a_names SELECT 'c' || n FROM generate_series(0, 9999) n",
+        "CREATE TABLE codes (code text PRIMARY KEY REFERENCES a_names, n int)",
+        "CREATE INDEX ON codes (n)");
     migrate(
         branch("seed"),
         IntStream.range(0, 10_000)
@@ -308,10 +313,10 @@ class SeedRowsTest extends MigrationCase {
     assertThat(api.diff("seed").ownRows()).isEmpty();
     revert("seed");
     assertThat(rows(PRODUCTION, "codes")).isEmpty();
-cluster.execute(PRODUCTION, "DROP TABLE codes");
-}
+    cluster.execute(PRODUCTION, "DROP TABLE codes");
+  }
 
-private void assertBlocked(String branch, String row) {
+  private void assertBlocked(String branch, String row) {
     Outcome outcome = cluster.run("merge", "apply", branch);
     assertThat(outcome.exitCode()).as(outcome.output()).isEqualTo(3);
     assertThat(outcome.output()).contains(row);
