@@ -36,6 +36,19 @@ public record TransactionId(Slot slot, long sequence) implements Comparable<Tran
     return able.size() == 1 ? Optional.of(able.getFirst()) : Optional.empty();
   }
 
+  /**
+   * Names the one in which a shard writes an attempt's cargo. Attempts only rise, and production
+   * has one at a time.
+   */
+  public static TransactionId ofCargo(long attempt) {
+    // No gateway draws a negative number.
+    return new TransactionId(new Slot(-1, 0), attempt);
+  }
+
+  public boolean isOfCargo() {
+    return slot.client() == -1;
+  }
+
   static List<NodeId> ableToDraw(long client, Set<NodeId> nodes) {
     return nodes.stream().filter(node -> mark(node) == client >>> RANDOM_BITS).toList();
   }

@@ -12,6 +12,7 @@ import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.ShardCommand;
@@ -165,7 +166,7 @@ final class Attempt {
     if (stage != Stage.CHECKING && stage != Stage.ARMED) {
       return;
     }
-    ShardTransaction rider = transactions.find(Cargoes.idOf(number));
+    ShardTransaction rider = transactions.find(TransactionId.ofCargo(number));
     boolean holdsUp =
         rider != null && (rider.isAwaitedElsewhere() || transactions.locks().isWaitedFor(rider));
     if (rider != null && waited.compareTo(BLOCK_LIMIT) > 0) {
@@ -254,7 +255,7 @@ final class Attempt {
   /** Takes over an attempt that an earlier leader armed. */
   void resume() {
     inherited = true;
-    Prepared record = term.state().prepared().get(Cargoes.idOf(number));
+    Prepared record = term.state().prepared().get(TransactionId.ofCargo(number));
     if (record != null && record.rider() != null && record.rider().carried() != null) {
       guarded.addAll(record.rider().carried().tables());
     }
@@ -358,7 +359,7 @@ final class Attempt {
     if (stage != Stage.OVER) {
       stage = Stage.OVER;
       gates.remove(database, this);
-      ShardTransaction rider = transactions.find(Cargoes.idOf(number));
+      ShardTransaction rider = transactions.find(TransactionId.ofCargo(number));
       if (rider != null && rider.stage() != ShardTransaction.Stage.LOGGED) {
         transactions.doom(rider, Carryover.overtaken("Its attempt has ended."));
       }
@@ -425,7 +426,7 @@ final class Attempt {
 
   private boolean preparedFit() {
     return prepared().stream()
-                .filter(transaction -> !transaction.id().equals(Cargoes.idOf(number)))
+                .filter(transaction -> !transaction.id().equals(TransactionId.ofCargo(number)))
                 .mapToLong(transaction -> check.touching(transaction.writes().changes()))
                 .sum()
             <= MAX_CHECKED_ROWS
@@ -437,7 +438,7 @@ final class Attempt {
 
   private boolean stopsSwitch(ShardTransaction transaction, List<RowChange> changes) {
     return (!guarded.isEmpty()
-            && !transaction.id().equals(Cargoes.idOf(number))
+            && !transaction.id().equals(TransactionId.ofCargo(number))
             && changes.stream().anyMatch(change -> guarded.contains(change.table())))
         || term.database(database).stopsSwitch(changes, term.shard().store());
   }

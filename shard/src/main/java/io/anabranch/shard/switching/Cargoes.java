@@ -30,9 +30,6 @@ import java.util.stream.Stream;
  * in their way costs the attempt, and never what is built.
  */
 public final class Cargoes {
-  /** No gateway draws a negative number. */
-  private static final TransactionId.Slot SLOT = new TransactionId.Slot(-1, 0);
-
   private final ShardTerm term;
   private final Transactions transactions;
   private final Participation participation;
@@ -41,11 +38,6 @@ public final class Cargoes {
     this.term = term;
     this.transactions = transactions;
     this.participation = participation;
-  }
-
-  /** Attempts only rise, and production has one at a time. */
-  static TransactionId idOf(long attempt) {
-    return new TransactionId(SLOT, attempt);
   }
 
   /** Reads production's share of some tables, with all that any client has seen committed. */
@@ -85,7 +77,7 @@ public final class Cargoes {
    * fails with the error of a rule that the rows break.
    */
   CompletableFuture<Boolean> prepare(SwitchRecord record, long attempt, Cargo cargo) {
-    TransactionId id = idOf(attempt);
+    TransactionId id = TransactionId.ofCargo(attempt);
     if (transactions.find(id) != null || !isAsSeen(cargo)) {
       return CompletableFuture.completedFuture(false);
     }

@@ -123,9 +123,13 @@ public final class Saves {
     lastChange = term.propose(new ShardCommand.Save(transaction.id(), saved));
   }
 
-  /** The next leader could not put the writers of a row back in line. */
+  /**
+   * The next leader could not put the writers of a row back in line, and nobody would end a cargo
+   * there.
+   */
   private boolean isSavable(ShardTransaction transaction) {
     return transaction.isSavable()
+        && !transaction.id().isOfCargo()
         && !earlyReleases.includes(transaction)
         && !earlyReleases.isBehindOthers(transaction);
   }
