@@ -129,13 +129,13 @@ public final class BranchSeeds {
   }
 
   public SeedRowRequests.Ground ground() {
-    Set<TableId> created = new HashSet<>();
+
     Set<TableId> altered = new HashSet<>();
     Map<Long, SeedRowRequests.Taken> counters = new HashMap<>();
     var none = new SeedRowRequests.Taken(null);
     for (TableChange table : branch.edits().tables()) {
       if (table instanceof TableChange.Created(Table made)) {
-        created.add(made.id());
+
         made.columns().stream()
             .filter(column -> column.identity() != null)
             .forEach(column -> counters.put(column.id().value(), none));
@@ -150,8 +150,7 @@ public final class BranchSeeds {
         .highestKept()
         .forEach(
             (counter, value) -> counters.replace(counter.id(), new SeedRowRequests.Taken(value)));
-    return new SeedRowRequests.Ground(
-        branch.version(), created, altered, counters, unmerged().rowCount());
+    return new SeedRowRequests.Ground(branch.version(), altered, counters, unmerged().rowCount());
   }
 
   /**

@@ -7,6 +7,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.control.SeedRowRequests;
 import io.anabranch.sql.bind.WriteCascades;
 import io.anabranch.sql.edit.UpdateRules;
 import io.anabranch.sql.syntax.Copy;
@@ -55,6 +56,14 @@ public final class Migration {
     }
     Optional<Table> table = dataTable(insert.table().name(), session);
     table.ifPresent(_ -> SeedRules.requireEdit(insert));
+    if (table.isPresent()
+        && session.work().newTable(insert.table().name()).isEmpty()
+        && session.work().changes(table.get().id())) {
+      throw SeedRowRequests.refusal(
+          "an INSERT after DDL on its table in the same transaction",
+          "Seed rows go into tables that their merge creates, or leaves as they are.",
+          "Merge the DDL first. If the branch has created the table, a commit is enough.");
+    }
     return table;
   }
 

@@ -76,12 +76,8 @@ public final class PendingSeeds {
               .ask(new SeedRowRequests.ReadGround(session.databaseId()), false);
     }
     Work work = session.work();
-    if (work.newTable(insert.table().name()).isEmpty()) {
-      if (ground.altered().contains(table.id())
-          || (work.changes(table.id()) && !ground.created().contains(table.id()))) {
-        throw SeedRowRequests.besideAlteration(table.name());
-      }
-      work.requireUnchanged(table.id());
+    if (ground.altered().contains(table.id())) {
+      throw SeedRowRequests.besideAlteration(table.name());
     }
     List<List<Term>> terms = ((Write.Values) insert.rows()).rows();
     if (ground.rows() + rowCount + terms.size() > SeedRowRequests.MOST_ROWS) {

@@ -34,11 +34,7 @@ public final class SeedRowRequests {
    * @param rows how many seed rows it has
    */
   public record Ground(
-      long version,
-      Set<TableId> created,
-      Set<TableId> altered,
-      Map<Long, Taken> ownCounters,
-      int rows) {}
+      long version, Set<TableId> altered, Map<Long, Taken> ownCounters, int rows) {}
 
   /** The highest value that was taken, if any. */
   public record Taken(@Nullable Long highest) {}

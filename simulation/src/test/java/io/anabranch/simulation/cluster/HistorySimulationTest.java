@@ -40,6 +40,7 @@ class HistorySimulationTest {
       Set.of(
           SqlState.DUPLICATE_COLUMN.code(),
           SqlState.DUPLICATE_TABLE.code(),
+          SqlState.DIVISION_BY_ZERO.code(),
           SqlState.UNDEFINED_COLUMN.code(),
           SqlState.UNIQUE_VIOLATION.code(),
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.code());

@@ -157,8 +157,14 @@ record Migrations(Tool tool, boolean withSeeds) {
     return "ALTER TABLE t%d %s".formatted(n % TABLES, change);
   }
 
-  private static String transaction(String change, String history) {
-    return "BEGIN; %s; %s; COMMIT".formatted(change, history);
+  /** Alembic fails unless it has moved its version, which a rebase may have moved first. */
+  private String transaction(String change, String history) {
+    return "BEGIN; %s; %s; COMMIT"
+        .formatted(
+            change,
+            isLinear()
+                ? "WITH moved AS (%s RETURNING 1) SELECT 1 / count(*) FROM moved".formatted(history)
+                : history);
   }
 
   Seen look(SqlConnection sql) {
