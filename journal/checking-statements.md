@@ -45,4 +45,5 @@ Findings are never stored in the catalog. So they cannot change a revision, and 
 ## The test
 
 `RandomFindingsTest` runs random statements before and after random migrations, and compares each one's findings with what it then did: an error, other columns, a filled column that is behind, or an index that its plan has lost.
+Its first judge of `slower` read only a plan's first choice, and so took three right findings, of indexes that a shard may choose instead, for false alarms.
 It does not draw failures that depend on a bound value, which the check cannot see.

@@ -145,8 +145,7 @@ class RandomFindingsTest {
   private static Seen run(Connection app, RandomTable table, Use use, boolean merged)
       throws SQLException {
 
-    try (PreparedStatement statement = prepare(app, "", use);
-        PreparedStatement explain = prepare(app, "EXPLAIN ", use)) {
+    try (PreparedStatement statement = prepare(app, use.sql(), use)) {
       List<String> columns = new ArrayList<>();
       if (statement.execute()) {
         ResultSetMetaData result = statement.getResultSet().getMetaData();
@@ -154,10 +153,8 @@ class RandomFindingsTest {
           columns.add(result.getColumnLabel(i) + " " + result.getColumnTypeName(i));
         }
       }
-      long indexes = 0;
-      for (ResultSet plan = explain.executeQuery(); plan.next(); ) {
-        indexes += plan.getString(1).contains("_by_") ? 1 : 0;
-      }
+      // A plan shows only its first choice. Without the key, it shows the index that a shard may take instead.
+long indexes = indexesOf(app, use.sql(), use) + indexesOf(app, use.sql().replace(" WHERE k = 1 AND ", " WHERE "), use);
       boolean stale = false;
       for (Fill fill : merged ? table.fills() : List.<Fill>of()) {
         // An INSERT that gives neither column, and a write that gives the filled one, is the
@@ -175,6 +172,14 @@ class RandomFindingsTest {
     } finally {
       app.rollback();
     }
+  }
+
+  private static long indexesOf(Connection app, String sql, Use use) throws SQLException {
+    long indexes = 0;
+    try (PreparedStatement explain = prepare(app, "EXPLAIN " + sql, use); ResultSet plan = explain.executeQuery()) {
+      while (plan.next()) { indexes += plan.getString(1).contains("_by_") ? 1 : 0; }
+    }
+    return indexes;
   }
 
   /** A row that lists no columns ends with its mood, so a shift puts that elsewhere. */
@@ -198,9 +203,9 @@ class RandomFindingsTest {
     }
   }
 
-  private static PreparedStatement prepare(Connection app, String prefix, Use use)
+  private static PreparedStatement prepare(Connection app, String sql, Use use)
       throws SQLException {
-    PreparedStatement statement = app.prepareStatement(prefix + use.sql());
+    PreparedStatement statement = app.prepareStatement(sql);
     for (int i = 0; i < use.values().size(); i++) {
       statement.setObject(i + 1, use.values().get(i));
     }
