@@ -24,6 +24,20 @@ The text of a shared statement is looked at once a second, and every other run a
 
 Dropping the least recently run forgets a monthly job first, and dropping the least often run does too. So room is taken from the largest group of one user's statements that start alike.
 
+## What counting costs
+
+The aim was under 2% of a gateway's time. This is the share of its Java samples (JFR, every 2 ms) under `PortalRunner.count`, with pgbench and 16 clients for 30 s after 25 s of warming. It is one run each, on a machine with five times more runnable threads than cores.
+The samples leave out the kernel, so the share of all its time is lower.
+
+| statement | a second | samples | share |
+| --- | --- | --- | --- |
+| A read by key, prepared | 12,354 | 48 of 3,255 | 1.5% |
+| The same with literals, whose plan is shared | 5,927 | 21 of 2,759 | 0.8% |
+| A join with literals, planned on every run | 431 | 151 of 2,462 | **6.1%** |
+
+The last misses the aim. Half of it is the template, and a third the look-up of its tally, in code that so few runs had probably left uncompiled. It was not measured warm.
+A rough hash of the text would spare both, but would take `ORDER BY 1` for `ORDER BY 2`, and so could lose a statement. Sharing the plans of such joins would remove this cost along with their planning.
+
 ## Where it is planned
 
 On the gateways. The catalog sends the schema and the change, so a gateway whose schema is behind needs no shard. Only statements that name a changed object, or any view, are planned. Verdicts are kept by the hash of the question, so the swap's check plans only what is new since the review.

@@ -253,7 +253,9 @@ final class MergeDriver implements SwitchDriver.Owner {
                     ? "misfit rows: " + built.misfitCount()
                     : "live statements");
           }
-          if (!clearance.silent().isEmpty() && after.state() == State.SWAPPING && before.state() != State.SWAPPING) {
+          if (!clearance.silent().isEmpty()
+              && after.state() == State.SWAPPING
+              && before.state() != State.SWAPPING) {
             draft.audit(
                 task.user(),
                 "merge.unchecked",

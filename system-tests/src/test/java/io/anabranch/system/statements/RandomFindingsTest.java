@@ -153,8 +153,11 @@ class RandomFindingsTest {
           columns.add(result.getColumnLabel(i) + " " + result.getColumnTypeName(i));
         }
       }
-      // A plan shows only its first choice. Without the key, it shows the index that a shard may take instead.
-long indexes = indexesOf(app, use.sql(), use) + indexesOf(app, use.sql().replace(" WHERE k = 1 AND ", " WHERE "), use);
+      // A plan shows only its first choice. Without the key, it shows the index that a shard may
+      // take instead.
+      long indexes =
+          indexesOf(app, use.sql(), use)
+              + indexesOf(app, use.sql().replace(" WHERE k = 1 AND ", " WHERE "), use);
       boolean stale = false;
       for (Fill fill : merged ? table.fills() : List.<Fill>of()) {
         // An INSERT that gives neither column, and a write that gives the filled one, is the
@@ -176,8 +179,11 @@ long indexes = indexesOf(app, use.sql(), use) + indexesOf(app, use.sql().replace
 
   private static long indexesOf(Connection app, String sql, Use use) throws SQLException {
     long indexes = 0;
-    try (PreparedStatement explain = prepare(app, "EXPLAIN " + sql, use); ResultSet plan = explain.executeQuery()) {
-      while (plan.next()) { indexes += plan.getString(1).contains("_by_") ? 1 : 0; }
+    try (PreparedStatement explain = prepare(app, "EXPLAIN " + sql, use);
+        ResultSet plan = explain.executeQuery()) {
+      while (plan.next()) {
+        indexes += plan.getString(1).contains("_by_") ? 1 : 0;
+      }
     }
     return indexes;
   }
