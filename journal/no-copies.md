@@ -30,6 +30,18 @@ A tree can take only one new definition, so branches claim trees in turn, and th
 The mirror used to adopt the merging branch's copy. Now it builds the rows itself while production does, and keeps every index that has the right entries, the branch's new one included. So it has less to do than production, and the swap does not wait for it.
 The price is in reverts: the old rows are no longer there, so the revert of a merge that copied holds the feed while the mirror builds them. Before, it did so only if no older branch had kept them.
 
+## Measured
+
+The build before and this one took turns on a quiet machine, three times each, with [4 million rows on one shard](../docs/performance.md#branches-that-rewrite-one-table). The old one had a single branch, and the new one 25.
+
+| Seconds | Before | Now |
+| --- | --- | --- |
+| Alter | 3.15, 2.28, 2.34 | 0.76, 0.84, 0.82 |
+| Merge | 2.31, 1.90, 2.07 | 2.42, 2.77, 2.70 |
+
+The alter phase no longer writes the rows, so it does less work. The merge is slower there, probably because the mirror now builds beside production on the same eight cores, and 24 more branches are probed. The two were not timed apart.
+What each change gains by itself, and three replicas on machines of two cores, were not measured.
+
 ## Reads
 
 Translating each row costs a scan about as much as reading it. So a query without locks is compiled a second time, with the conversions put in place of the columns, and runs on the stored rows. It then computes only what it uses.
@@ -58,7 +70,7 @@ What is cheap was then chosen by scans that aggregate one computed column, four 
 | `upper(status)` | 1.15 |
 | `(amount / 100.0)::numeric(14, 2)` | 1.85, and 2.2 as the table's only edit |
 
-So the division of a `numeric` is still copied, though it is the usual way to turn cents into a price. A quotient has at least 16 digits before it is rounded again. The other functions on the list were not timed.
+So the division of a `numeric` is still copied, though it is the usual way to turn cents into a price. A quotient has at least 16 digits before it is rounded again. The other functions on the list were not timed, and neither was a table with own rows or misfits.
 
 ## Wrong guesses
 
