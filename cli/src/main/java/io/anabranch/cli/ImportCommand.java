@@ -190,7 +190,7 @@ final class ImportCommand extends Subcommand {
                     .toList())
             .stripLeading()
         + (ending.stillWritten()
-            ? "The source is still being written. Stop that and finish again, or go on with: anabranch import run URL"
+            ? "The source is still being written, or a transaction that has written is open. Nothing follows it now. Stop that and finish again, or go on with: anabranch import run URL"
             : "To copy them anew, run: anabranch import run URL --recopy");
   }
 

@@ -27,7 +27,13 @@ final class Checks {
         (NOT has_database_privilege(current_database(), 'CREATE'),
           format('the user may not make a publication. Run GRANT CREATE ON DATABASE %I TO %I', current_database(), current_user)),
         (current_setting('max_replication_slots')::int < 2 + (SELECT count(*) FROM pg_replication_slots WHERE NOT starts_with(slot_name, ?)),
-          'it has fewer than two free replication slots. Drop some, or raise max_replication_slots')
+          'it has fewer than two free replication slots. Drop some, or raise max_replication_slots'),
+        (current_setting('max_wal_senders')::int = 0, 'it cannot be followed. Raise max_wal_senders, and restart it'),
+        (EXISTS (SELECT FROM pg_roles, pg_database WHERE rolname = current_user AND datname = current_database() AND NOT rolsuper
+              AND least(nullif(rolconnlimit, -1), nullif(datconnlimit, -1)) < 16),
+          'the copy needs 16 connections. Raise the CONNECTION LIMIT of the user and of the database'),
+        (EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ? AND database <> current_database()),
+          'the import follows another database of this server. Give that one''s URL, or first run: anabranch import cancel')
       ) checks(fails, reason) WHERE fails
       """;
 
@@ -50,7 +56,7 @@ final class Checks {
   static List<Finding> ofServer(Connection source, String slot) throws SQLException {
     return (!isReadable(source)
             ? List.of("an import needs PostgreSQL 14 or later. Upgrade it, or load its dump")
-            : Sql.texts(source, SERVER, slot))
+            : Sql.texts(source, SERVER, slot, slot))
         .stream().map(reason -> new Finding("the source", reason)).toList();
   }
 

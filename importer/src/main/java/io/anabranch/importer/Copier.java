@@ -45,6 +45,7 @@ final class Copier {
   private final Queue<Part> parts = new ConcurrentLinkedQueue<>();
   private final Queue<Progress> whole = new ConcurrentLinkedQueue<>();
   private final AtomicLong rows;
+  private final AtomicLong chunks = new AtomicLong();
 
   Copier(
       Source source,
@@ -84,7 +85,7 @@ final class Copier {
         for (Progress table = whole.poll(); table != null; table = whole.poll()) {
           done.put(table.table(), table.rows().get());
         }
-        ledger.noteCopied(rows.get(), done, snapshot.position());
+        ledger.noteCopied(rows.get(), chunks.get(), done, snapshot.position());
         for (Future<Boolean> worker : byEnd.getOrDefault(true, List.of())) {
           Workers.await(worker);
         }
@@ -158,7 +159,12 @@ final class Copier {
       for (Part part = parts.poll(); part != null; part = parts.poll()) {
         // A transaction for each part, so that the source's DDL never waits long for a lock.
         begin(reader, snapshot);
-        copy(part, reader, writer);
+        try {
+          copy(part, reader, writer);
+        } catch (SQLException e) {
+          throw new SQLException(
+              "copying " + part.of().table().name() + ": " + e.getMessage(), e.getSQLState(), e);
+        }
         Sql.run(reader, "COMMIT");
       }
       return true;
@@ -228,6 +234,7 @@ final class Copier {
         return true;
       });
       step++;
+      chunks.incrementAndGet();
       to.rows().addAndGet(lines);
       rows.addAndGet(lines);
       lines = 0;

@@ -109,6 +109,9 @@ public final class Import implements AutoCloseable {
     head.ifPresent(
         found -> slotInUse = found.state() == State.FINISHED ? null : new Slot(found.slot()));
     if (head.isPresent() && head.get().state() == State.FINISHED) {
+      if (head.get().mayHaveSlot()) {
+        say.accept(new Slot(head.get().slot()).abandoned());
+      }
       say.accept("The import has finished. To begin another, first run: anabranch import cancel");
       return;
     }
@@ -117,8 +120,8 @@ public final class Import implements AutoCloseable {
       requireNoBlockers(check(source, given));
     }
     Choices choices = head.map(Ledger.Head::choices).orElse(Choices.NONE).then(given);
-    if (head.isPresent() && !recopy) {
-      persist(source, null, control -> requireOwnSource(source, control, head.get()));
+    if (head.isPresent()) {
+      persist(source, null, control -> requireOwnSource(source, control, head.get(), recopy));
     }
     var slot = new Slot(ledger.claim(choices, false).slot());
     slotInUse = slot;
@@ -151,7 +154,7 @@ public final class Import implements AutoCloseable {
     try {
       if (head.state() != State.FINISHED) {
         try (Connection control = source.connect()) {
-          requireOwnSource(source, control, head);
+          requireOwnSource(source, control, head, false);
           given.requireKnownTo(SourceSchema.read(control, slot.name()));
         }
         ledger.claim(choices, true);
@@ -176,6 +179,7 @@ public final class Import implements AutoCloseable {
           return true;
         });
     slotInUse = null;
+    ledger.noteDropped(slot);
     return new Ending(true, false, List.of());
   }
 
@@ -183,7 +187,7 @@ public final class Import implements AutoCloseable {
   public void cancel() throws SQLException, InterruptedException {
     Ledger.Head head = ledger.find().orElseThrow(Ledger::none);
     ledger.erase();
-    if (head.state() != State.FINISHED) {
+    if (head.mayHaveSlot()) {
       say.accept(new Slot(head.slot()).abandoned());
     }
   }
@@ -193,14 +197,19 @@ public final class Import implements AutoCloseable {
     return Optional.ofNullable(slotInUse).map(Slot::leftBehind);
   }
 
-  private boolean requireOwnSource(Source source, Connection control, Ledger.Head head)
+  private boolean requireOwnSource(Source source, Connection control, Ledger.Head head, boolean mayChange)
       throws SQLException {
-    if (head.position() != 0 && !new Slot(head.slot()).isOn(control)) {
+    var slot = new Slot(head.slot());
+    if (head.position() == 0 || slot.isOn(control)) {
+      return true;
+    }
+    if (!mayChange) {
       throw new ApiException(
           Problem.Kind.REFUSED,
           "%s has neither the slot nor the publication %s. Give the URL with which the import began. Or, to drop its tables in production and copy this source, run: anabranch import run URL --recopy"
               .formatted(source, head.slot()));
     }
+    say.accept("If the import began with another server: " + slot.abandoned());
     return true;
   }
 
@@ -239,6 +248,10 @@ public final class Import implements AutoCloseable {
     if (found.isEmpty()) {
       tell("Setting the sequences, and adding the foreign keys.");
       round.prepareForWrites();
+    }
+    // In this order, a transaction is either seen open, or has committed before the log's end.
+    if (round.hasOpenWrites()) {
+      return new Ending(false, true, differences);
     }
     try {
       round.follow(round.logEnd(), true);

@@ -60,7 +60,12 @@ final class Ledger {
       String owner,
       boolean finishing,
       long position,
-      long asOfMillis) {}
+      long asOfMillis) {
+    /** The tables are freed before the slot is dropped, and a command may die in between. */
+    boolean mayHaveSlot() {
+      return state != State.FINISHED || position != 0;
+    }
+  }
 
   /**
    * An item that production has. The fields from the bare name on are for tables.
@@ -272,10 +277,16 @@ final class Ledger {
     return "COMMENT ON TABLE " + STATE + " IS " + literal;
   }
 
-  /** Notes the rows of all tables so far, and those of the tables that are now whole. */
-  void noteCopied(long rows, Map<SourceTable, Long> whole, long position)
+  /**
+   * Notes the rows of all tables so far, and those of the tables that are now whole. Production
+   * must still have the chunks that it has confirmed: it may have been put back from older disks.
+   */
+  void noteCopied(long rows, long chunks, Map<SourceTable, Long> whole, long position)
       throws SQLException, InterruptedException {
     commit(connection -> {
+      if (Long.parseLong(Sql.text(connection, "SELECT coalesce(sum(step), 0) FROM " + COPIERS)) < chunks) {
+        throw new Replan();
+      }
       Sql.update(connection, "UPDATE " + STATE + " SET rows_copied = ?", rows);
       for (Map.Entry<SourceTable, Long> table : whole.entrySet()) {
         noteStorage(connection, table.getKey());
@@ -349,6 +360,15 @@ final class Ledger {
     commit(connection -> {
       Sql.update(connection, "UPDATE " + STATE + " SET state = 'FINISHED', lag_ms = 0");
       Sql.run(connection, mark("NULL"));
+    });
+  }
+
+  /** Notes that a finished import has left nothing on its source. Any command may do that. */
+  void noteDropped(Slot slot) throws SQLException, InterruptedException {
+    production.call(connection -> {
+      Sql.update(connection, "UPDATE " + STATE + " SET position = 0 WHERE slot = ?", slot.name());
+      connection.commit();
+      return true;
     });
   }
 

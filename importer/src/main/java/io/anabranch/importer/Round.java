@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -61,12 +60,11 @@ final class Round {
   void dropOutdated(boolean mayRecopy) throws SQLException, InterruptedException {
     Ledger.Head head = ledger.settled();
     Map<String, Ledger.Entry> present = ledger.entries();
-    OptionalLong start = slot.start(control);
     if (present.values().stream().anyMatch(Ledger.Entry::isCopied)
-        && (start.isEmpty() || start.getAsLong() > head.position())) {
+        && !slot.reaches(control, head.position())) {
       if (!mayRecopy) {
         throw needsRecopy(
-            "%s no longer has the changes that production lacks: its slot %s is lost, or production was restored to an earlier time"
+            "%s no longer has the changes that production lacks: its slot %s is lost or was moved, or either database was restored to an earlier time"
                 .formatted(source, slot.name()),
             "every table");
       }
@@ -166,6 +164,19 @@ final class Round {
         Sql.text(control, "SELECT pg_logical_emit_message(true, 'anabranch', '') - '0/0'"));
   }
 
+  /** Returns whether an open or prepared transaction has written a table, and may yet commit. */
+  boolean hasOpenWrites() throws SQLException {
+    List<Long> written =
+        Sql.query(
+            control,
+            """
+            SELECT DISTINCT relation::int8 FROM pg_locks JOIN pg_database d ON d.oid = database
+            WHERE datname = current_database() AND granted AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
+            """,
+            row -> row.getLong(1));
+    return plan.tables().stream().map(SourceTable::oid).anyMatch(written::contains);
+  }
+
   void follow(long goal, boolean mustRest) throws SQLException, InterruptedException {
     Ledger.Head head = ledger.settled();
     Map<String, Ledger.Entry> present = ledger.entries();
@@ -181,6 +192,10 @@ final class Round {
         Connection target = production.connect()) {
       watch.setNetworkTimeout(Runnable::run, (int) SOURCE_SILENCE.toMillis());
       var stream = slot.stream(watch, replication, head.position());
+      // Only now can nobody else move the slot, which lies idle throughout a copy.
+      if (!slot.reaches(watch, head.position())) {
+        throw new Replan();
+      }
       new Follower(watch, stream, target, ledger, head, pulse, tables).follow(goal, mustRest);
     } catch (NetChanges.Diverged e) {
       say.accept("A change of " + e.table().name() + " does not apply: " + e.getMessage());

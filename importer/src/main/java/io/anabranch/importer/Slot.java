@@ -5,7 +5,6 @@ import io.anabranch.api.Problem;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.PGConnection;
@@ -28,18 +27,19 @@ record Slot(String name) {
     }
   }
 
-  /** Returns the first position that the source can still send, if it has the slot. */
-  OptionalLong start(Connection source) throws SQLException {
-    return Sql.query(
+  /**
+   * Returns whether the source can send all from a position on. Asked for one outside its slot's
+   * reach, it would skip transactions without a word.
+   */
+  boolean reaches(Connection source, long position) throws SQLException {
+    return !Sql.texts(
             source,
-            "SELECT confirmed_flush_lsn - '0/0'"
+            "SELECT slot_name"
                 + OWN
-                + " AND confirmed_flush_lsn IS NOT NULL AND wal_status IS DISTINCT FROM 'lost'",
-            row -> row.getLong(1),
-            name)
-        .stream()
-        .mapToLong(Long::longValue)
-        .findAny();
+                + " AND wal_status IS DISTINCT FROM 'lost' AND ? BETWEEN confirmed_flush_lsn - '0/0' AND pg_current_wal_flush_lsn() - '0/0'",
+            name,
+            position)
+        .isEmpty();
   }
 
   boolean isOn(Connection source) throws SQLException {
@@ -149,6 +149,6 @@ record Slot(String name) {
   }
 
   private String removal() {
-    return "SELECT pg_drop_replication_slot('%1$s'); DROP PUBLICATION %1$s;".formatted(name);
+    return "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%1$s'; DROP PUBLICATION IF EXISTS %1$s;".formatted(name);
   }
 }

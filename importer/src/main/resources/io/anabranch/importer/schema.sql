@@ -1,6 +1,6 @@
 -- The source's schema as one JSON document, with the fields of SourceSchema. The parameter is the publication's name.
 WITH spaces AS (
-  SELECT oid, nspname FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'anabranch')
+  SELECT oid, nspname FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema'
 ), of_extensions AS (
   SELECT classid, objid FROM pg_depend WHERE deptype = 'e'
 ), relations AS (
@@ -119,6 +119,9 @@ WITH spaces AS (
   SELECT 'materialized view ' || name, 'materialized views are not supported. Make it a view or a table' FROM relations WHERE relkind = 'm'
   UNION ALL
   SELECT 'foreign table ' || name, 'foreign tables are not supported. Read that server from the application' FROM relations WHERE relkind = 'f'
+  UNION ALL
+  SELECT format('table %I.%I', n.nspname, c.relname), 'it belongs to an extension, so its rows stay behind. Copy those that you need into a table of your own'
+  FROM pg_class c JOIN spaces n ON n.oid = c.relnamespace WHERE c.relkind IN ('r', 'p') AND ('pg_class'::regclass::oid, c.oid) IN (TABLE of_extensions)
   UNION ALL
   SELECT 'function ' || p.oid::regprocedure, 'functions are not supported. Move its work into the application'
   FROM pg_proc p JOIN spaces n ON n.oid = p.pronamespace WHERE ('pg_proc'::regclass::oid, p.oid) NOT IN (TABLE of_extensions)

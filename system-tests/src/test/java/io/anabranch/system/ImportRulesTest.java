@@ -215,6 +215,103 @@ class ImportRulesTest {
     cluster.ok("import", "finish", url);
   }
 
+  @Test
+  void theEndWaitsForOpenWritesAndWorksOnASourceMadeReadOnly() throws Exception {
+    importing.execute(
+        "CREATE SCHEMA anabranch; CREATE TABLE anabranch.late (id int PRIMARY KEY); INSERT INTO anabranch.late VALUES (1)");
+    String rows = "SELECT count(*) FROM anabranch.late";
+    importing.run();
+    importing.untilEqual(rows);
+    try (var open = importing.source.connect();
+        var statement = open.createStatement()) {
+      statement.execute("BEGIN; INSERT INTO anabranch.late VALUES (2)");
+      Outcome early = cluster.run("import", "finish", url);
+      assertThat(early.exitCode()).as(early.errors()).isEqualTo(4);
+      assertThat(early.json().get("still_written").asBoolean()).isTrue();
+      statement.execute("COMMIT");
+    }
+    importing.execute("ALTER ROLE CURRENT_USER SET default_transaction_read_only = on");
+    cluster.ok("import", "finish", url);
+    assertThat(cluster.query(PRODUCTION, rows)).containsExactly("2");
+    assertThat(importing.ask("SELECT pubname FROM pg_publication")).isEmpty();
+    assertThat(cluster.run("import", "run", url).errors()).doesNotContain("slot");
+
+    // As a command leaves it that dies between freeing the tables and dropping the slot.
+    cluster.execute(PRODUCTION, "UPDATE anabranch.anabranch_import SET position = 1");
+    assertThat(cluster.run("import", "run", url).errors()).contains("pg_drop_replication_slot");
+    assertThat(cluster.run("import", "cancel").errors()).contains("pg_drop_replication_slot");
+  }
+
+  @Test
+  void nothingIsSkippedIfEitherSideMovesDuringACopy() throws Exception {
+    importing.execute("CREATE TABLE first (id int PRIMARY KEY); INSERT INTO first VALUES (1)");
+    Process command = importing.run();
+    importing.untilEqual("SELECT count(*) FROM first");
+
+    // As if production had lost a chunk.
+    duringTheCopyOf("second", () -> load("UPDATE anabranch.anabranch_import_copiers SET step = -1"));
+    importing.untilEqual("SELECT count(*) FROM second");
+
+    duringTheCopyOf(
+        "third",
+        () -> {
+          importing.execute("INSERT INTO first VALUES (2)");
+          importing.execute(
+              "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots WHERE NOT temporary");
+        });
+    assertThat(importing.exitOf(command)).as(importing.said()).isEqualTo(3);
+
+    importing.execute("CREATE DATABASE mistyped");
+    Outcome mistyped =
+        cluster.run("import", "run", URI.create(url).resolve("/mistyped").toString(), "--recopy");
+    assertThat(mistyped.errors()).contains("follows another database");
+    assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM second")).containsExactly("1");
+
+    // As if the source had been put back to an earlier time, with its slot.
+    load("UPDATE anabranch.anabranch_import SET position = position + 1000000000");
+    assertThat(importing.exitOf(importing.run())).as(importing.said()).isEqualTo(3);
+  }
+
+  private static void load(String sql) throws SQLException {
+    cluster.execute(PRODUCTION, "SET anabranch.loading = on", sql);
+  }
+
+  /** Adds a table, whose snapshot waits for an open transaction until the step is done. */
+  private void duringTheCopyOf(String table, Step step) throws Exception {
+    try (var open = importing.source.connect();
+        var statement = open.createStatement()) {
+      statement.execute("BEGIN; SELECT pg_current_xact_id()");
+      importing.execute(
+          "CREATE TABLE %1$s (id int PRIMARY KEY); INSERT INTO %1$s VALUES (1)".formatted(table));
+      importing.until(() ->
+          importing
+              .ask("SELECT temporary FROM pg_replication_slots WHERE active")
+              .equals(List.of("t")));
+      step.run();
+    }
+  }
+
+  private interface Step {
+    void run() throws SQLException;
+  }
+
+  @Test
+  void theUrlMeansWhatItDoesToLibpq() throws Exception {
+    importing.execute("CREATE DATABASE \"a+b\"");
+    URI given = URI.create(url);
+    String server = "postgresql://" + given.getUserInfo() + "@" + given.getHost();
+    cluster.ok("import", "check", server + ":1/none?dbname=a+b&port=" + given.getPort());
+    cluster.ok("import", "check", given.resolve("/a+b").toString());
+    assertThat(cluster.run("import", "check", given.resolve("/a+b?channel_binding=require").toString()).exitCode())
+        .isEqualTo(1);
+    assertThat(cluster.run("import", "check", given.resolve("/a+b?sslmod=require").toString()).exitCode())
+        .isEqualTo(2);
+
+    importing.execute("CREATE ROLE few LOGIN REPLICATION PASSWORD 'few' CONNECTION LIMIT 5");
+    assertThat(cluster.run("import", "check", given.resolve("/a+b?user=few&password=few").toString()).output())
+        .contains("CONNECTION LIMIT");
+  }
+
   private void dropSlot() throws SQLException {
     importing.execute("SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots");
     importing.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
