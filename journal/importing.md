@@ -56,6 +56,18 @@ So updates are upserts under a savepoint, and fall back to the first plan when a
 - The driver by itself confirms positions of keep-alives. Production, after a restart, would then be behind its slot, which is also how a restore is told. So only committed positions are confirmed, and an idle import commits one a second.
 - PostgreSQL 18 refuses updates of a table with a generated column and a full replica identity, unless the publication includes such columns.
 
+## What independent testing found
+
+| what went wrong | why | now |
+| --- | --- | --- |
+| `finish` said "equal", and a row committed afterwards | The stream and the comparison show only what has committed. | It reads `pg_locks`, which has prepared transactions too, before it takes the log's last position. Locking the tables instead would need as many locks, and make a mistaken `finish` hold the source's writes. |
+| Changes were skipped after the idle slot was advanced during a copy | PostgreSQL silently starts a stream at the slot's position, and that was checked only at a round's start. | It is checked once the stream holds the slot, and also against the end of the source's log. |
+| A copy took chunks that production had lost for written | Any other number than the expected one counted as a repeat. | A table is noted as whole only if the chunks' numbers add up. |
+| `finish` failed on a source with `default_transaction_read_only`, the usual way to stop writes | It could not drop its publication. | Its sessions turn that off. |
+| A source's schema `anabranch` was left out, unlisted | It was taken for the import's own. | It is imported. |
+| `port=` and `channel_binding=` in the URL were ignored | The driver has other names, and skips unknown ones. | They are translated, and others refused. |
+| PostgreSQL refused a merge's "SQL for the source" | New tables had their placement. | That is left out. |
+
 ## Speed, and what binds
 
 The aims were 500,000 rows a second copied, and twice the changes a second of PostgreSQL's subscriber. Both are missed: [the figures](../docs/import.md#speed) are 0.7 to 0.8 of PostgreSQL's.

@@ -15,6 +15,7 @@ final class Checks {
   private static final int OLDEST_SERVER = 14;
   private static final int LARGEST_ROW = 8 << 20;
   private static final Set<String> TEXTS = Set.of("text", "character varying", "bytea");
+  private static final String TAKEN = "production has that name already. Drop or rename it there";
 
   private static final String SERVER =
       """
@@ -41,6 +42,8 @@ final class Checks {
       """
       SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE nspname NOT IN ('pg_catalog', 'information_schema')
+      UNION SELECT typname FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace
+      WHERE typtype IN ('e', 'd') AND nspname NOT IN ('pg_catalog', 'information_schema')
       """;
 
   private Checks() {}
@@ -60,13 +63,23 @@ final class Checks {
         .stream().map(reason -> new Finding("the source", reason)).toList();
   }
 
-  /** Blocks the new tables whose names production has for something else. */
+  /** Blocks what is new, and whose names production has for something else. */
   static void ofNames(Set<String> taken, Plan plan, Map<String, Ledger.Entry> present) {
     Set<String> own =
         present.values().stream().map(Ledger.Entry::bareName).collect(Collectors.toSet());
     for (SourceTable table : plan.tables()) {
       if (taken.contains(table.bareName()) && !own.contains(table.bareName())) {
-        plan.block(table, "production has that name already. Drop or rename it there");
+        plan.block(table, TAKEN);
+      }
+    }
+    // Such as the types of a cancelled import. Later, the import's own items have these names.
+    if (present.isEmpty()) {
+      for (Item item : plan.items()) {
+        if (item.table().isEmpty()
+            && item.kind() != Item.Kind.SCHEMA
+            && taken.contains(item.bareName())) {
+          plan.block(item, TAKEN);
+        }
       }
     }
   }

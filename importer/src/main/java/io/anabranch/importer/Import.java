@@ -197,8 +197,8 @@ public final class Import implements AutoCloseable {
     return Optional.ofNullable(slotInUse).map(Slot::leftBehind);
   }
 
-  private boolean requireOwnSource(Source source, Connection control, Ledger.Head head, boolean mayChange)
-      throws SQLException {
+  private boolean requireOwnSource(
+      Source source, Connection control, Ledger.Head head, boolean mayChange) throws SQLException {
     var slot = new Slot(head.slot());
     if (head.position() == 0 || slot.isOn(control)) {
       return true;

@@ -3,6 +3,7 @@ package io.anabranch.importer;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * A part of the source's schema that production gains and loses by one statement.
@@ -12,6 +13,8 @@ import java.util.Locale;
  * @param version changes when it must be made anew. It tells one that was dropped and added again
  */
 record Item(Kind kind, String name, String table, String version, String create, String drop) {
+  private static final Pattern QUALIFIER = Pattern.compile("\\G(?:(?:\"[^\"]*\")+|[^.\"]+)\\.");
+
   /** In the order of their creation. */
   enum Kind {
     SCHEMA,
@@ -39,6 +42,11 @@ record Item(Kind kind, String name, String table, String version, String create,
 
   static String id(Kind kind, String name) {
     return kind.words() + " " + name;
+  }
+
+  /** Returns the last part of its name, without quotes. */
+  String bareName() {
+    return QUALIFIER.matcher(name).replaceAll("").replaceAll("^\"|\"$", "").replace("\"\"", "\"");
   }
 
   String signature() {

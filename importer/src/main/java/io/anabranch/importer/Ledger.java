@@ -284,7 +284,8 @@ final class Ledger {
   void noteCopied(long rows, long chunks, Map<SourceTable, Long> whole, long position)
       throws SQLException, InterruptedException {
     commit(connection -> {
-      if (Long.parseLong(Sql.text(connection, "SELECT coalesce(sum(step), 0) FROM " + COPIERS)) < chunks) {
+      if (Long.parseLong(Sql.text(connection, "SELECT coalesce(sum(step), 0) FROM " + COPIERS))
+          < chunks) {
         throw new Replan();
       }
       Sql.update(connection, "UPDATE " + STATE + " SET rows_copied = ?", rows);

@@ -108,6 +108,10 @@ final class Plan {
     blockers.add(new Finding("table " + table.name(), reason + OR_EXCLUDE + table.name()));
   }
 
+  void block(Item item, String reason) {
+    blockers.add(new Finding(item.id(), reason));
+  }
+
   List<SourceTable> tables() {
     return List.copyOf(tables.values());
   }

@@ -149,6 +149,7 @@ record Slot(String name) {
   }
 
   private String removal() {
-    return "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%1$s'; DROP PUBLICATION IF EXISTS %1$s;".formatted(name);
+    return "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%1$s'; DROP PUBLICATION IF EXISTS %1$s;"
+        .formatted(name);
   }
 }

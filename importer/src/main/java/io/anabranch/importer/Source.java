@@ -3,20 +3,20 @@ package io.anabranch.importer;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import io.anabranch.api.ApiException;
-import java.net.URLEncoder;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.anabranch.api.Problem;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
 
 /** The PostgreSQL that is imported. Its password goes only to the driver, and into no text. */
@@ -106,12 +106,11 @@ public final class Source {
             .filter(known -> known.parameter().equals(parameter))
             .findAny()
             // It is not named, since it may be the rest of a password with an ampersand.
-            .orElseThrow(
-                () ->
-                    new ApiException(
-                        Problem.Kind.BAD_REQUEST,
-                        "the source's URL has a parameter that is none of "
-                            + KNOWN.stream().map(Setting::parameter).toList()));
+            .orElseThrow(() ->
+                new ApiException(
+                    Problem.Kind.BAD_REQUEST,
+                    "the source's URL has a parameter that is none of "
+                        + KNOWN.stream().map(Setting::parameter).toList()));
     if (!Strings.isNullOrEmpty(value)) {
       setting.property().set(properties, value);
     }
@@ -144,7 +143,11 @@ public final class Source {
   private Connection open(Properties chosen) throws SQLException {
     Connection connection =
         DriverManager.getConnection(
-            "jdbc:postgresql://" + server + "/" + URLEncoder.encode(database, StandardCharsets.UTF_8), chosen);
+            "jdbc:postgresql://"
+                + server
+                + "/"
+                + URLEncoder.encode(database, StandardCharsets.UTF_8),
+            chosen);
     try {
       Sql.run(connection, SETTINGS);
       return connection;

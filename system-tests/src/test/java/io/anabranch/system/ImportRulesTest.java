@@ -67,6 +67,12 @@ class ImportRulesTest {
     assertThat(placements(blocked, "--placement=sharded"))
         .containsExactly("lines cart", "posts id", "users id");
     assertThat(cluster.run("import", "check", url, "--exclude=misspelt").exitCode()).isEqualTo(2);
+
+    String type = "CREATE TYPE \"Left.over\" AS ENUM ('a')";
+    cluster.execute(PRODUCTION, type);
+    importing.execute(type);
+    assertThat(cluster.run("import", "check", url).json().get("blockers").findValuesAsText("name"))
+        .contains("type public.\"Left.over\"");
   }
 
   private List<String> placements(List<String> excluded, String... options) {
@@ -109,12 +115,24 @@ class ImportRulesTest {
     cluster.execute(PRODUCTION, "CREATE TABLE own (id int)", "INSERT INTO own VALUES (1)");
 
     cluster.ok("branch", "create", "indexed");
-    cluster.execute("indexed", "CREATE INDEX by_n ON bills (n)", "UPDATE bills SET n = 7");
+    cluster.execute(
+        "indexed",
+        "CREATE INDEX by_n ON bills (n)",
+        "CREATE TABLE fees (id int PRIMARY KEY) WITH (placement = 'single')",
+        "UPDATE bills SET n = 7");
     Outcome refused = cluster.run("merge", "request", "indexed", "--without-rows");
     assertThat(refused.exitCode()).isEqualTo(3);
-    String sql = refused.errors().substring(refused.errors().indexOf("CREATE INDEX"));
+    String sql = refused.errors().substring(refused.errors().indexOf("CREATE "));
     importing.execute(sql);
     importing.untilEqual("SELECT count(*) FROM pg_indexes WHERE indexname = 'by_n'");
+
+    cluster.ok("branch", "create", "seeded");
+    cluster.execute("seeded", "SET anabranch.migration = on", "INSERT INTO bare VALUES (5)");
+    Outcome seeded = cluster.run("merge", "request", "seeded");
+    assertThat(seeded.exitCode()).as(seeded.output()).isEqualTo(3);
+    importing.execute(seeded.errors().substring(seeded.errors().indexOf("INSERT INTO")));
+    importing.untilEqual("SELECT id FROM bare");
+    cluster.ok("branch", "drop", "seeded");
 
     String token = cluster.ok("user", "add", "ana", "--role", "developer").get("token").asText();
     Path file = cluster.folder().resolve("ana.token");
@@ -249,7 +267,8 @@ class ImportRulesTest {
     importing.untilEqual("SELECT count(*) FROM first");
 
     // As if production had lost a chunk.
-    duringTheCopyOf("second", () -> load("UPDATE anabranch.anabranch_import_copiers SET step = -1"));
+    duringTheCopyOf(
+        "second", () -> load("UPDATE anabranch.anabranch_import_copiers SET step = -1"));
     importing.untilEqual("SELECT count(*) FROM second");
 
     duringTheCopyOf(
@@ -302,13 +321,22 @@ class ImportRulesTest {
     String server = "postgresql://" + given.getUserInfo() + "@" + given.getHost();
     cluster.ok("import", "check", server + ":1/none?dbname=a+b&port=" + given.getPort());
     cluster.ok("import", "check", given.resolve("/a+b").toString());
-    assertThat(cluster.run("import", "check", given.resolve("/a+b?channel_binding=require").toString()).exitCode())
+    assertThat(
+            cluster
+                .run("import", "check", given.resolve("/a+b?channel_binding=require").toString())
+                .exitCode())
         .isEqualTo(1);
-    assertThat(cluster.run("import", "check", given.resolve("/a+b?sslmod=require").toString()).exitCode())
+    assertThat(
+            cluster
+                .run("import", "check", given.resolve("/a+b?sslmod=require").toString())
+                .exitCode())
         .isEqualTo(2);
 
     importing.execute("CREATE ROLE few LOGIN REPLICATION PASSWORD 'few' CONNECTION LIMIT 5");
-    assertThat(cluster.run("import", "check", given.resolve("/a+b?user=few&password=few").toString()).output())
+    assertThat(
+            cluster
+                .run("import", "check", given.resolve("/a+b?user=few&password=few").toString())
+                .output())
         .contains("CONNECTION LIMIT");
   }
 

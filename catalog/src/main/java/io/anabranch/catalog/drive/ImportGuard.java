@@ -1,6 +1,9 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.api.Diff;
+import io.anabranch.catalog.history.BranchSeeds;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.HistoryScript;
 import io.anabranch.merge.MergeResult;
@@ -14,11 +17,17 @@ import io.anabranch.model.schema.TableId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Keeps merges and direct DDL from the tables that an import holds. */
 public final class ImportGuard {
+  /** The option at the end of a CREATE TABLE, which PostgreSQL refuses. */
+  private static final Pattern PLACEMENT =
+      Pattern.compile(
+          "(?s)^(CREATE TABLE .*\n\\)) WITH \\((?:placement|shard_key) = (?:'[^']*')+\\)");
+
   private ImportGuard() {}
 
   static void requireFree(Schema production, SchemaChange change) {
@@ -26,8 +35,11 @@ public final class ImportGuard {
   }
 
   /** Refuses a merge that would change such a table or its rows, and gives the SQL instead. */
-  public static void requireMergeable(Schema production, MergeResult diff, HistoryScript history) {
+  public static void requireMergeable(
+      CatalogState state, Branch branch, MergeResult diff, HistoryScript history) {
+    Schema production = state.production().current();
     List<TableId> tables = touched(production, diff.forProduction());
+    BranchSeeds.of(state, branch).unmerged().all().forEach(seed -> tables.add(seed.table()));
     history.edits().stream()
         .filter(HistoryScript.Edit::changesRow)
         .forEach(edit -> production.findTable(edit.table()).map(Table::id).ifPresent(tables::add));
@@ -41,6 +53,7 @@ public final class ImportGuard {
                       Stream.concat(
                               MergePlanner.changesOf(diff).stream(), history.statements().stream())
                           .map(Diff.Change::sql)
+                          .map(sql -> PLACEMENT.matcher(sql).replaceFirst("$1"))
                           .map(sql -> sql.endsWith(";") ? sql : sql + ";")
                           .collect(Collectors.joining("\n")))));
     }

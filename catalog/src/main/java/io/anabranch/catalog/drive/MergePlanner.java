@@ -70,7 +70,7 @@ public final class MergePlanner {
     if (!diff.obstacles().isEmpty()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
-    ImportGuard.requireMergeable(state.production().current(), diff, HistoryScript.NONE);
+    ImportGuard.requireMergeable(state, branch, diff, HistoryScript.NONE);
     CounterRoom.require(leader, diff.forProduction());
     Map<TableId, TableCost> costs = costsOf(Keeping.foreseen(state, branch, diff.forProduction()));
     List<Sizes> sizes = measure(leader, costs);

@@ -100,7 +100,7 @@ final class MergeCommands {
     }
     try {
       HistoryScript script = reviewer.history(state, branch, historyTables);
-      ImportGuard.requireMergeable(state.production().current(), state.diff(branch), script);
+      ImportGuard.requireMergeable(state, branch, state.diff(branch), script);
       MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch);
       Review review = reviewer.review(state, branch, plan.diff(), waived, historyTables, script);
       return open(
