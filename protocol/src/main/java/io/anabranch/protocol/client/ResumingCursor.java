@@ -3,9 +3,11 @@ package io.anabranch.protocol.client;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.protocol.sql.Reply.Page;
+import io.anabranch.protocol.sql.Rivals;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Query;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.Tuple;
 import java.util.List;
@@ -32,6 +34,7 @@ final class ResumingCursor {
   private long givenRows;
   private Cursor cursor;
   private @Nullable ReadAt kept;
+  private Rivals.@Nullable Estimates estimates;
   private boolean started;
 
   /**
@@ -74,6 +77,7 @@ final class ResumingCursor {
     if (!page.more()) {
       releaseInstant();
     } else if (kept != null) {
+      estimates = page.estimates();
       givenRows += page.rows().size();
       page.rows().forEach(row -> givenSum.update(row.row().array()));
     }
@@ -108,7 +112,9 @@ final class ResumingCursor {
   private void reopen(ReadAt at) {
     cursor.close();
     var step = new Step(session.cluster().slots().forQuery(), 0, 1, 0);
-    cursor = new Cursor(session, shard, new Query(step, query.statement(), at), cursors);
+    Statement statement = query.statement();
+    statement = statement.withArguments(statement.arguments().withEstimates(estimates));
+    cursor = new Cursor(session, shard, new Query(step, statement, at), cursors);
   }
 
   private Page resume(ReadAt at, SqlException lost) {
@@ -142,7 +148,7 @@ final class ResumingCursor {
       left -= given;
       if (left == 0 && sum.getValue() == givenSum.getValue()) {
         return new Page(
-            rows.subList(given, rows.size()), 0, List.of(), page.cursorAt(), page.misfits());
+            rows.subList(given, rows.size()), 0, List.of(), page.cursorAt(), page.misfits(), page.estimates());
       } else if (left == 0 || !page.more()) {
         return null;
       }

@@ -68,6 +68,14 @@ public record Arguments(
         parameters, environment, List.of(), newRanges, rows, limit, begun, pageBytes, others);
   }
 
+  /** Makes a scan choose among its rivals as an earlier one did. */
+  public Arguments withEstimates(Rivals.@Nullable Estimates earlier) {
+    return rivals == null
+        ? this
+        : new Arguments(parameters, environment, keys, ranges, rows, limit, begun, pageBytes,
+            new Rivals(rivals.ways(), rivals.ordered(), rivals.narrowed(), earlier));
+  }
+
   public Arguments withRows(List<Bytes> newRows) {
     return new Arguments(
         parameters, environment, List.of(), List.of(), newRows, limit, begun, pageBytes);

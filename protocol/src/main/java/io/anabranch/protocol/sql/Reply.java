@@ -20,11 +20,17 @@ public sealed interface Reply {
    * @param cursorAt the replica that has more pages, if any; a long scan also pauses with an empty
    *     page
    * @param misfits whether the table has misfits, of which the client must be warned
+   * @param estimates what the scan went by, once it has chosen among rivals
    */
   @WireTag(0xff8c4c)
   record Page(
-      List<Tuple> rows, long count, List<Bytes> moved, @Nullable NodeId cursorAt, boolean misfits)
+      List<Tuple> rows, long count, List<Bytes> moved, @Nullable NodeId cursorAt, boolean misfits, Rivals.@Nullable Estimates estimates)
       implements Reply {
+    public Page(
+        List<Tuple> rows, long count, List<Bytes> moved, @Nullable NodeId cursorAt, boolean misfits) {
+      this(rows, count, moved, cursorAt, misfits, null);
+    }
+
     public boolean more() {
       return cursorAt != null;
     }

@@ -197,8 +197,11 @@ public final class StatementRequests {
     }
 
     public Statement withPageBytes(int bytes) {
-      return new Statement(
-          database, schemaVersion, plan, arguments.withPageBytes(bytes), lockTimeout, siblings);
+      return withArguments(arguments.withPageBytes(bytes));
+    }
+
+    public Statement withArguments(Arguments others) {
+      return new Statement(database, schemaVersion, plan, others, lockTimeout, siblings);
     }
 
     /** Returns a copy that fails with 55P03 where this one would wait for a lock. */

@@ -79,7 +79,8 @@ public final class Cursors {
                       0,
                       List.of(),
                       slice.more() ? shard.transport().self() : null,
-                      misfits));
+                      misfits,
+                      slice.estimates()));
     }
   }
 

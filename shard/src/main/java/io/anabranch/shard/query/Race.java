@@ -1,5 +1,6 @@
 package io.anabranch.shard.query;
 
+import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -12,11 +13,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * promising ones take turns: next is always the one that has cost least so far, where one that must
  * run to its end counts as having cost its estimate. The first to end has met every row. Estimates
  * thus decide only the time. Each row is given once, and in the planned order where that matters.
+ *
+ * <p>A query that loses its replica runs again, and must meet its rows in the same order. So it
+ * brings the first run's estimates, and no turn depends on where a slice ends.
  */
 final class Race implements ScannedRows {
   private static final int ROWS_BEFORE_ESTIMATES = 256;
@@ -63,7 +67,8 @@ final class Race implements ScannedRows {
   private final Set<Bytes> given = new HashSet<>();
 
   private final MemoryAccount memory = new MemoryAccount();
-  private boolean estimated;
+  private Rivals.@Nullable Estimates estimates;
+  private Runner current;
 
   /** The way that is left to find the remaining rows. */
   private @Nullable Runner winner;
@@ -78,46 +83,67 @@ final class Race implements ScannedRows {
     locks = plan.operation().locks();
     planned = new Runner(plan.way(arguments));
     planned.open(own, /* holds= */ false);
+    current = planned;
+  }
+
+  @Override
+  public Rivals.@Nullable Estimates estimates() {
+    return estimates;
   }
 
   @Override
   public boolean showNext(RowIntake intake) {
     while (true) {
-      Runner next = winner != null ? winner : choose();
+      if (winner == null && current.turnIsOver()) {
+        current = choose();
+        current.beginTurn();
+      }
       if (winner == planned && planned.gaveAll) {
         return planned.rows().showNext(intake);
       }
-      if (!next.takeTurn(intake)) {
+      if (!current.run(intake)) {
         return false;
       }
-      if (next.sliceIsOver) {
+      if (current.sliceIsOver) {
         return true;
       }
     }
   }
 
   private Runner choose() {
-    if (!estimated && planned.met >= ROWS_BEFORE_ESTIMATES) {
-      estimated = true;
-      enterRivals();
+    if (estimates == null && planned.met >= ROWS_BEFORE_ESTIMATES) {
+      estimates = estimateAll();
+      enterRivals(estimates.rows());
     }
     Runner next = Collections.min(runners, Comparator.comparingDouble(Runner::standing));
-    if (estimated && (runners.size() == 1 || runners.stream().noneMatch(Runner::isUncertain))) {
+    if (estimates != null && (runners.size() == 1 || runners.stream().noneMatch(Runner::isUncertain))) {
       settleOn(next);
     }
     return next;
   }
 
+  /** An earlier run's estimate counts only for a way that this replica can take too. */
+  private Rivals.Estimates estimateAll() {
+    Rivals.Estimates earlier = rivals.estimates();
+    List<Long> rows = new ArrayList<>();
+    for (Rivals.Way way : Iterables.concat(List.of(planned.way), rivals.ways())) {
+      long own = table.estimateRows(way.index(), way.ranges()).orElse(Rivals.Estimates.NONE);
+      rows.add(earlier == null || own == Rivals.Estimates.NONE ? own : earlier.rows().get(rows.size()));
+    }
+    return new Rivals.Estimates(rows);
+  }
+
   /** Enters the cheapest rival, and the cheapest that may end early. */
-  private void enterRivals() {
+  private void enterRivals(List<Long> estimatedRows) {
+    Iterator<Long> rows = estimatedRows.iterator();
     long rowBytes = planned.bytes / planned.met;
-    if (!planned.estimate(rowBytes)) {
+    if (!planned.estimate(rows.next(), rowBytes)) {
       return;
     }
     List<Runner> promising = new ArrayList<>();
     for (Rivals.Way way : rivals.ways()) {
       var rival = new Runner(way);
-      if (rival.estimate(rowBytes)
+      if (rival.estimate(rows.next(), rowBytes)
           && (MARGIN * rival.estimate < planned.estimate
               || (rival.mayEndEarly() && !planned.mayEndEarly()))) {
         promising.add(rival);
@@ -193,12 +219,14 @@ final class Race implements ScannedRows {
     }
 
     /** Returns false if the table cannot tell, or cannot be read this way yet. */
-    boolean estimate(long rowBytes) {
-      OptionalLong found = table.estimateRows(way.index(), way.ranges());
+    boolean estimate(long count, long rowBytes) {
+      if (count == Rivals.Estimates.NONE) {
+        return false;
+      }
       estimate =
-          (double) found.orElse(0) * (costPerRow + rowBytes)
+          (double) count * (costPerRow + rowBytes)
               + (double) LOOKUP_COST * way.ranges().size();
-      return found.isPresent();
+      return true;
     }
 
     /** A limit may end it, and so may the reader of an ordered query, who has no limit to name. */
@@ -221,11 +249,18 @@ final class Race implements ScannedRows {
       return Math.max((double) spent(), mayEndEarly() ? 0 : estimate);
     }
 
-    /** Returns false if the scan has all its rows. */
-    boolean takeTurn(RowIntake taker) {
+    void beginTurn() {
+      turnEnd = spent() + TURN_COST;
+    }
+
+    boolean turnIsOver() {
+      return retired || (winner != this && spent() >= turnEnd);
+    }
+
+    /** Goes on until its turn or the slice is over. Returns false if the scan has all its rows. */
+    boolean run(RowIntake taker) {
       intake = taker;
       sliceIsOver = false;
-      turnEnd = winner == this ? Long.MAX_VALUE : spent() + TURN_COST;
       if (!releasing && !metAll && !rows().show(this)) {
         metAll = true;
       }
@@ -256,7 +291,7 @@ final class Race implements ScannedRows {
         }
       }
       sliceIsOver = !taker.goesOn();
-      return !sliceIsOver && !metAll && !retired && !releasing && spent() < turnEnd;
+      return !sliceIsOver && !metAll && !releasing && !turnIsOver();
     }
 
     /** The filter may fail on a row that the planned way would never have shown it. */
@@ -286,7 +321,7 @@ final class Race implements ScannedRows {
       taker.add();
       if (winner == null
           && (given.size() > MOST_GIVEN
-              || (estimated && !memory.addIfSpare((long) HEAP_PER_ENTRY + key.length())))) {
+              || (estimates != null && !memory.addIfSpare((long) HEAP_PER_ENTRY + key.length())))) {
         settleOn(this);
       }
     }

@@ -42,7 +42,11 @@ public final class Scan implements Pass {
   private static final int ROWS_PER_CLOCK_READ = 8;
 
   /** The results of one slice. */
-  public record Slice(List<Tuple> results, boolean more) {
+  public record Slice(List<Tuple> results, boolean more, Rivals.@Nullable Estimates estimates) {
+    public Slice(List<Tuple> results, boolean more) {
+      this(results, more, null);
+    }
+
     /** Returns the rows that the scan of an operation that locks has found. */
     public List<Candidate> candidates() {
       return results.stream().map(Candidate::decode).toList();
@@ -259,7 +263,7 @@ public final class Scan implements Pass {
     if (more) {
       holdInstead(bytes);
     }
-    return new Slice(results, more);
+    return new Slice(results, more, rows.estimates());
   }
 
   /** An open scan's latest page stays in memory until the next is asked for. */

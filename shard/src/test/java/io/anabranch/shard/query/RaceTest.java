@@ -73,6 +73,11 @@ class RaceTest {
   private LongUnaryOperator distortion = count -> count;
   private long lookups;
 
+  /** What the last run went by, and what the next is told to go by. */
+  private Rivals.Estimates reported;
+
+  private Rivals.Estimates earlier;
+
   RaceTest() {
     for (long id = 0; id < ROWS; id++) {
       Bytes row = row(id);
@@ -143,6 +148,21 @@ class RaceTest {
       }
     }
     assertThat(changed).isGreaterThan(300);
+  }
+
+  /** So a query can go on at another replica, whose store and clock differ. */
+  @Test
+  void aRunWithAnothersEstimatesRepeatsItsOrder() {
+    distortion = _ -> random.nextLong(1L << random.nextInt(20));
+    for (int run = 0; run < 200; run++) {
+      var query =
+          new Query(0, pick(null, 0L), pick(1L, 3L), pick(Order.NONE, Order.OF_THE_PLAN),
+              random.nextBoolean(), false, false, pick(Arguments.NO_LIMIT, 3000L));
+      earlier = null;
+      List<Tuple> first = query.run(true, OwnRows.NONE, Arguments.PAGE_BYTES);
+      earlier = reported;
+      assertThat(query.run(true, OwnRows.NONE, 4096).equals(first)).as("%s", query).isTrue();
+    }
   }
 
   @Test
@@ -255,7 +275,8 @@ class RaceTest {
               .arguments(List.of(), Environment.DEFAULT)
               .withLimit(limit)
               .withPageBytes(pageBytes)
-              .withRanges(under(BY_STATUS, status), withRivals ? rivals() : null);
+              .withRanges(under(BY_STATUS, status), withRivals ? rivals() : null)
+              .withEstimates(earlier);
       var plan = new CompiledPlan(new Plan.Definition(select, List.of()), rules);
       // Slices end after uneven numbers of rows.
       long[] now = {0};
@@ -265,6 +286,7 @@ class RaceTest {
         for (results.addAll(slice.results()); slice.more(); results.addAll(slice.results())) {
           slice = scan.next(() -> now[0] += random.nextInt(5_000_000));
         }
+        reported = slice.estimates();
       }
       return results;
     }
