@@ -18,7 +18,7 @@ Each of the 48 routes also had a timer, which fired for about every second call.
 | Every session always on the network's thread | A prototype had deadlocked: that thread blocked on a lock whose next holder was a session that only it could run. A long statement would also stop the keep-alives of every transaction. |
 | **The network's thread resumes only the sessions whose future it has completed** | Chosen. A wait for a lock always ends on the JDK's carriers, so no new deadlock can form. |
 
-Clients' sockets moved to the same thread, and so to BoringSSL. A session steps aside to the carriers for a login, planning, DDL, `COPY`, the catalogs, a large message, and wherever it already yielded. One that still holds the thread for 10 ms stays away a hundred times as long.
+Clients' sockets moved to the same thread, and so to BoringSSL. A session steps aside to the carriers for a login, planning, DDL, `COPY`, the catalogs, a large message, past 32 KB of statements, rows or answers, and wherever it already yielded. One that still holds the thread for 10 ms stays away a hundred times as long.
 What a round cannot start within 1 ms goes to the carriers too, so a backlog can use other cores.
 
 The price is two private members of the JDK, which give a virtual thread another scheduler. The launcher accepts only JDK 25, and a gateway that cannot reach them does not start.

@@ -7,6 +7,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.ArrayValue;
+import io.anabranch.net.tcp.Guest;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Rows;
 import io.anabranch.protocol.sql.Arguments;
@@ -75,7 +76,7 @@ public record LinkedReads(
     var answer = new Answer();
     try (Result result = session.work().execute(plan, routed, null)) {
       Rows runs = result.streams().getFirst();
-      for (List<Object> run = runs.next(); run != null; run = runs.next()) {
+      for (List<Object> run; (run = runs.next(Guest::expect)) != null; ) {
         answer.runs.put(
             new Run(reads.get(((Long) run.get(0)).intValue()).step(), (Bytes) run.get(1)),
             (ArrayValue) run.get(2));

@@ -12,6 +12,7 @@ import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
+import io.anabranch.net.tcp.Guest;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Rows;
 import io.anabranch.protocol.sql.Arguments;
@@ -150,7 +151,7 @@ public final class RowBatch {
           while (order.hasNext()) {
             Rows stream = result.streams().get(shards.indexOf(order.next()));
             if (!stream.skipGap()) {
-              return stream.next();
+              return stream.next(Guest::expect);
             }
           }
           return null;

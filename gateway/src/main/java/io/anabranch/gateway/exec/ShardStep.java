@@ -8,6 +8,7 @@ import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.net.tcp.Guest;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Arguments;
@@ -165,7 +166,9 @@ public final class ShardStep {
   /** Returns the rows of all shards, each of which gives its own in this order. */
   public static RowSource rows(Execution execution, Result result, RowOrder order) {
     List<RowSource> streams =
-        result.streams().stream().<RowSource>map(stream -> stream::next).toList();
+        result.streams().stream()
+            .<RowSource>map(stream -> () -> stream.next(Guest::expect))
+            .toList();
     return execution.owning(
         order.keys().isEmpty() ? RowSource.interleave(streams) : RowSource.merge(streams, order),
         result::close);

@@ -250,6 +250,7 @@ final class PortalRunner {
   }
 
   private Portal.Started start(Portal portal, SharedStatement statement, boolean alone) {
+    Guest.expect(statement.parsed().text().length());
     session.advisoryLocks().requireStillHeld();
     if (statement.statement() instanceof SessionStatement.Fetch fetch) {
       batch.noteStatement();

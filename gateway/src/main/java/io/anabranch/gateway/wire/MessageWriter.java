@@ -3,6 +3,7 @@ package io.anabranch.gateway.wire;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlSubject;
+import io.anabranch.net.tcp.Guest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -168,6 +169,7 @@ public final class MessageWriter {
 
   private ByteBuffer room(int length) {
     if (buffer.remaining() < length) {
+      Guest.expect(buffer.capacity() + (long) length);
       buffer =
           ByteBuffer.allocate(Math.max(2 * buffer.capacity(), buffer.position() + length))
               .put(buffer.flip());

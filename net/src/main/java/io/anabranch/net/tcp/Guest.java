@@ -22,6 +22,9 @@ public final class Guest {
 
   private static final int TURNS_AWAY = 100;
 
+  /** Decoding or printing so much takes up to a few milliseconds. */
+  private static final int MOST_BYTES_ON_HOST = 32 << 10;
+
   private static final ThreadLocal<Guest> CURRENT = new ThreadLocal<>();
 
   private final Thread thread;
@@ -29,6 +32,7 @@ public final class Guest {
   /** How the JDK resumes this thread. Those that it starts come to the same executor. */
   private @Nullable Runnable resumption;
 
+  private long expectedBytes;
   private volatile boolean aside = true;
   private volatile long backAtNanos = System.nanoTime();
 
@@ -62,11 +66,20 @@ public final class Guest {
     Thread.yield();
   }
 
+  /** Says that so many bytes are about to be worked on, and steps aside once they are many. */
+  public static void expect(long bytes) {
+    Guest guest = CURRENT.get();
+    if (guest != null && !guest.aside && (guest.expectedBytes += bytes) > MOST_BYTES_ON_HOST) {
+      stepAside();
+    }
+  }
+
   /** Says that the long work is over. */
   public static void comeBack() {
     Guest guest = CURRENT.get();
     if (guest != null) {
       guest.aside = false;
+      guest.expectedBytes = 0;
     }
   }
 

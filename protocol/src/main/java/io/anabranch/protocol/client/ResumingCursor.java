@@ -148,7 +148,12 @@ final class ResumingCursor {
       left -= given;
       if (left == 0 && sum.getValue() == givenSum.getValue()) {
         return new Page(
-            rows.subList(given, rows.size()), 0, List.of(), page.cursorAt(), page.misfits(), page.estimates());
+            rows.subList(given, rows.size()),
+            0,
+            List.of(),
+            page.cursorAt(),
+            page.misfits(),
+            page.estimates());
       } else if (left == 0 || !page.more()) {
         return null;
       }

@@ -4,6 +4,7 @@ import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Reply.Page;
 import io.anabranch.protocol.sql.Tuple;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a result that come from one shard. */
@@ -21,6 +22,11 @@ public final class Rows {
 
   /** Returns the next row, or null after the last. */
   public @Nullable List<@Nullable Object> next() {
+    return next(_ -> {});
+  }
+
+  /** Also tells the size of the row before it is decoded. */
+  public @Nullable List<@Nullable Object> next(LongConsumer expect) {
     while (skipGap()) {
       // Only an insert has gaps, and it has only one page.
     }
@@ -31,7 +37,9 @@ public final class Rows {
       page = cursor.next();
       next = 0;
     }
-    return page.rows().get(next++).decode(types);
+    Tuple row = page.rows().get(next++);
+    expect.accept(row.row().length());
+    return row.decode(types);
   }
 
   /** Steps over the place of a row that an insert skipped, if that comes next. */

@@ -72,7 +72,15 @@ public record Arguments(
   public Arguments withEstimates(Rivals.@Nullable Estimates earlier) {
     return rivals == null
         ? this
-        : new Arguments(parameters, environment, keys, ranges, rows, limit, begun, pageBytes,
+        : new Arguments(
+            parameters,
+            environment,
+            keys,
+            ranges,
+            rows,
+            limit,
+            begun,
+            pageBytes,
             new Rivals(rivals.ways(), rivals.ordered(), rivals.narrowed(), earlier));
   }
 

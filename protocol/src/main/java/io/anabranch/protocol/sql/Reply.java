@@ -24,10 +24,19 @@ public sealed interface Reply {
    */
   @WireTag(0xff8c4c)
   record Page(
-      List<Tuple> rows, long count, List<Bytes> moved, @Nullable NodeId cursorAt, boolean misfits, Rivals.@Nullable Estimates estimates)
+      List<Tuple> rows,
+      long count,
+      List<Bytes> moved,
+      @Nullable NodeId cursorAt,
+      boolean misfits,
+      Rivals.@Nullable Estimates estimates)
       implements Reply {
     public Page(
-        List<Tuple> rows, long count, List<Bytes> moved, @Nullable NodeId cursorAt, boolean misfits) {
+        List<Tuple> rows,
+        long count,
+        List<Bytes> moved,
+        @Nullable NodeId cursorAt,
+        boolean misfits) {
       this(rows, count, moved, cursorAt, misfits, null);
     }
 

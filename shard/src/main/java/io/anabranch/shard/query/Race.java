@@ -116,7 +116,8 @@ final class Race implements ScannedRows {
       enterRivals(estimates.rows());
     }
     Runner next = Collections.min(runners, Comparator.comparingDouble(Runner::standing));
-    if (estimates != null && (runners.size() == 1 || runners.stream().noneMatch(Runner::isUncertain))) {
+    if (estimates != null
+        && (runners.size() == 1 || runners.stream().noneMatch(Runner::isUncertain))) {
       settleOn(next);
     }
     return next;
@@ -128,7 +129,8 @@ final class Race implements ScannedRows {
     List<Long> rows = new ArrayList<>();
     for (Rivals.Way way : Iterables.concat(List.of(planned.way), rivals.ways())) {
       long own = table.estimateRows(way.index(), way.ranges()).orElse(Rivals.Estimates.NONE);
-      rows.add(earlier == null || own == Rivals.Estimates.NONE ? own : earlier.rows().get(rows.size()));
+      rows.add(
+          earlier == null || own == Rivals.Estimates.NONE ? own : earlier.rows().get(rows.size()));
     }
     return new Rivals.Estimates(rows);
   }
@@ -224,8 +226,7 @@ final class Race implements ScannedRows {
         return false;
       }
       estimate =
-          (double) count * (costPerRow + rowBytes)
-              + (double) LOOKUP_COST * way.ranges().size();
+          (double) count * (costPerRow + rowBytes) + (double) LOOKUP_COST * way.ranges().size();
       return true;
     }
 

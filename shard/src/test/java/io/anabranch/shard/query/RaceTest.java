@@ -156,8 +156,15 @@ class RaceTest {
     distortion = _ -> random.nextLong(1L << random.nextInt(20));
     for (int run = 0; run < 200; run++) {
       var query =
-          new Query(0, pick(null, 0L), pick(1L, 3L), pick(Order.NONE, Order.OF_THE_PLAN),
-              random.nextBoolean(), false, false, pick(Arguments.NO_LIMIT, 3000L));
+          new Query(
+              0,
+              pick(null, 0L),
+              pick(1L, 3L),
+              pick(Order.NONE, Order.OF_THE_PLAN),
+              random.nextBoolean(),
+              false,
+              false,
+              pick(Arguments.NO_LIMIT, 3000L));
       earlier = null;
       List<Tuple> first = query.run(true, OwnRows.NONE, Arguments.PAGE_BYTES);
       earlier = reported;
