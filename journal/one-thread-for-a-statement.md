@@ -21,6 +21,9 @@ Each of the 48 routes also had a timer, which fired for about every second call.
 Clients' sockets moved to the same thread, and so to BoringSSL. A session steps aside to the carriers for a login, planning, DDL, `COPY`, the catalogs, a large message, past 32 KB of statements, rows or answers, and wherever it already yielded. One that still holds the thread for 10 ms stays away a hundred times as long.
 What a round cannot start within 1 ms goes to the carriers too, so a backlog can use other cores.
 
+The rule of 32 KB came later. Decoding and printing a value had counted as no work, so each session's first read of a `jsonb` of 3 MB held a neighbour's write for 342 to 368 ms, and a row of a hundred long numerics held the thread for 1.4 s.
+With the rule, the neighbour's slowest write beside that read took 61 and 109 ms, on a machine where other work made it 30 to 80.
+
 The price is two private members of the JDK, which give a virtual thread another scheduler. The launcher accepts only JDK 25, and a gateway that cannot reach them does not start.
 
 ## Results

@@ -17,6 +17,14 @@ and the tests feed it random ones. The keys that were given are remembered, up t
 A rival that lacks the wanted order holds its matches, sorted as the planned index would give them. Statements that lock do the same, since two that locked in different orders would deadlock.
 Past 16 MB such a rival gives up, or for mere locks gives up the order. A rival also shows the filter rows that the planned index would have hidden, so an error on one of those is passed over.
 
+## A race must be repeatable
+
+A query that loses its replica runs again on another, and passes over the rows that were sent if their checksum is the same. The first race broke that: its order depended on the store's estimates, which differ among replicas,
+and on the clock, since each slice began a new turn. One of 14 open cursors failed with `40001` when a leader was killed. No answer was wrong.
+
+Dropping the rivals from queries of several pages would have given back the whole gain for exports. So turns now outlast slices, each page carries the estimates, and the second run goes by those.
+The order can still differ, and the query then fails as before, if only one of the replicas is short of memory for the keys that were given, or has not finished a rival index.
+
 ## Measured
 
 300,000 rows on two shards of three replicas, on three cores of a busy machine. `status` is `paid` in 99% of them, and there is an index on `carrier_id`. The new indexes are on `(status, created)` and `(created)`.
