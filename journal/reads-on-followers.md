@@ -31,22 +31,21 @@ Anything unusual goes back to the leader: another schema, a rider, a second page
 
 ## Measurements
 
-`scripts/shared-reads DIR 5840 0 5840 cycle --rows 500000 --warm-up 12 --window 5`, with `--sharing NEVER` beside the default, three times on a quiet virtual machine of 32 AMD EPYC cores. Each replica had two cores, and they were 3 ms apart. Every sum was right.
+`scripts/shared-reads DIR 0 5840 cycle --warm-up 10 --window 5`, with `--sharing NEVER` beside the default, three times on a quiet virtual machine of 32 AMD EPYC cores. Each replica had two cores, and they were 3 ms apart. Every sum was right.
 
-**These runs say nothing of latency or capacity.** pgbench then had two threads, which took longer to prepare its statements than the script waited, so every window began seconds behind. The script now gives it 32. Processor time and packets still hold, at the rates that were served.
-
-| in nine windows | the leader alone | shared |
+| | the leader alone | shared |
 | --- | --- | --- |
-| operations a second | 2,170 to 4,847 | 4,822 to 6,556 |
-| the leader, cores | 0.50 to 0.63 | 0.27 to 0.36 |
-| the leader's packets a second | 3,770 to 6,259 | 2,269 to 2,622 |
-| each follower, cores | 0.06 to 0.11 | 0.33 to 0.46 |
-| the merge, s | 4.5, 3.5, 3.9 | 3.5, 3.6, 3.4 |
-| operations a second meanwhile | 6,565, 4,691, 5,896 | 7,662, 10,449, 8,373 |
-| each follower meanwhile, cores | 0.17 to 0.22 | 0.76 to 0.88 |
+| operations a second, with 256 clients | 11,638, 11,356, 9,681 | 17,630, 18,098, 16,279 |
+| **At 5,840 a second** | | |
+| the leader: cores; packets a second | 0.99 to 1.02; 11,500 | 0.34 to 0.42; 3,200 |
+| each follower, cores | 0.08 to 0.14 | 0.57 to 0.71 |
+| writes' p99, ms | 28, 26, 28 | 18, 12, 15 |
+| reads' median, ms | 7.5, 7.4, 7.7 | 8.6, 8.1, 8.7 |
+| the merge of a million rows, s | 4.9, 5.0, 5.6 | 3.4, 3.7, 4.3 |
+| its slowest write, ms | 175, 482, 382 | 134, 135, 45 |
 
-So a leader spends well under half as much on each operation, and the three replicas together about the same. One gateway shares packets among many reads, which 24 cannot, so we expect more of a gain at full size.
-A merge of so few rows is mostly fixed costs. A long build will get less of a follower that serves reads, and more of its leader.
+It costs a read 1 ms, and the three replicas together a third more processor time. A long build will get less of a follower that serves reads, and more of its leader. That was not measured.
+Our first runs were void: pgbench's two threads took seconds to prepare their statements, so every window began behind.
 
 ## How the test did
 
