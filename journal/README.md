@@ -102,6 +102,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [bounded-lag](bounded-lag.md) | A follower whose builds queue up hurries, or takes a snapshot |
 | [first-copy](first-copy.md) | A seed stays in the node, on BoringSSL, and awaited work has a branch machine first |
 | [the-join-and-the-flush](the-join-and-the-flush.md) | What a first copy waited for on real machines: a join below lesser work, a flush that was priced too high, and a lead that went back and forth |
+| [filling-from-the-leader](filling-from-the-leader.md) | After two lenders, followers take a snapshot of their leader, so production lends each table once |
 | [two-lenders](two-lenders.md) | Two replicas' files are stacked into one table, so a slow lender only sends less |
 | [one-copy](one-copy.md) | A first branch answers from one replica's copy |
 | [each-branch-pays](each-branch-pays.md) | Changes are priced before they are logged, and a branch that cannot pay is held |

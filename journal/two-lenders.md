@@ -53,7 +53,7 @@ The figures are [with the other changes](first-copy.md).
 ## What it costs, and what is left
 
 - Both lenders send their top level and a part of the next, and the files under way at the meeting are lost. So a receiver that is itself the limit loses by it, and a copy with under 10 s left asks nobody.
-- The leader then lacks the first checkpoint's whole table, so one follower copies that from production, behind awaited work. The trial's changes did the same. Followers could copy the mix instead.
+- The leader then lacks the first checkpoint's whole table, so followers [take its snapshot](filling-from-the-leader.md). At first one of them copied that table from production again.
 - Production's leader never joins, since at the peak it needs half of its machine. Two slow followers are still slow.
 - Two later checkpoints do not mix, and neither do replicas that keep a tree in other slots, or whose files delete ranges. They race.
 - The head, and all of a later seed, come from one lender, which is now left only when it fails.

@@ -200,7 +200,7 @@ final class BranchService {
     LogTail applied = host.data().feed().applied();
     long bytes =
         seed != null
-            ? seed.checkpoint().manifest().totalBytes()
+            ? seed.checkpoint().bytesOfTables()
             : seeded() ? diskBytes(host.data().tables().current().trees()) : 0;
     return new BranchRequests.MirrorReport(
         seeded(),

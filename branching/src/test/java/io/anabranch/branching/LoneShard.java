@@ -22,6 +22,7 @@ import io.anabranch.store.TreeId;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -213,6 +214,11 @@ final class LoneShard implements ShardHost, AutoCloseable {
   @Override
   public CompletableFuture<Void> awaitTrees(Set<TreeId> trees, BuildQuorum quorum) {
     return when(() -> has(trees));
+  }
+
+  @Override
+  public OptionalLong snapshotBytes() {
+    return OptionalLong.empty();
   }
 
   @Override

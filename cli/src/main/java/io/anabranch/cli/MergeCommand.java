@@ -293,7 +293,7 @@ final class MergeCommand extends Subcommand {
     if (slowest == null) {
       progress.update(activity, 0, 0, Operation.Unit.ROWS);
     } else {
-      progress.update(activity, slowest.done(), Reports.outlook(slowest, step.secondsLeft()));
+      progress.show(activity, slowest.done(), Reports.outlook(slowest, step.secondsLeft()));
     }
   }
 

@@ -6,6 +6,7 @@ import io.anabranch.api.config.CommandContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /** Shows rows or bytes, the rate and the time left on standard error. */
 final class ProgressBar implements CommandContext.Progress {
@@ -47,17 +48,27 @@ final class ProgressBar implements CommandContext.Progress {
     if (slowest == null) {
       update(step.activity(), step.done(), step.total(), step.unit());
     } else {
-      update(
+      show(
           step.activity(),
           slowest.done(),
           amount(step.done(), step.unit()) + ", " + Reports.outlook(slowest, step.secondsLeft()));
     }
   }
 
+  @Override
+  public void update(String newActivity, double share, @Nullable Number secondsLeft) {
+    show(
+        newActivity,
+        share,
+        secondsLeft == null
+            ? ""
+            : Words.seconds(secondsLeft.doubleValue()) + " left on the slowest shard");
+  }
+
   /** Shows work whose share and outlook the server has worked out. */
-  synchronized void update(String newActivity, double share, String outlook) {
+  synchronized void show(String newActivity, double share, String outlook) {
     if (isDue(newActivity, System.nanoTime())) {
-      print(bar(share) + "  " + outlook);
+      print((bar(share) + "  " + outlook).stripTrailing());
     }
   }
 

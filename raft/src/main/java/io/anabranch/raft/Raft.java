@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -329,6 +330,11 @@ public final class Raft<R> implements RaftGroup<R> {
   @Override
   public RaftStatus status() {
     return replica.health.status();
+  }
+
+  @Override
+  public OptionalLong snapshotBytes() {
+    return replica.fetcher.bytesHeld();
   }
 
   @Override

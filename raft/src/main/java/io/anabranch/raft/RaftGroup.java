@@ -9,6 +9,7 @@ import io.anabranch.net.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -123,6 +124,9 @@ public interface RaftGroup<R> extends AutoCloseable {
   Membership membership();
 
   RaftStatus status();
+
+  /** Returns how much has come of a snapshot, from its offer until it is installed or given up. */
+  OptionalLong snapshotBytes();
 
   /**
    * Returns what a leader's machine and its majority's add to a write that meets no queue. Any

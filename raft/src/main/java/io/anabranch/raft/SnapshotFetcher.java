@@ -15,8 +15,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +47,7 @@ final class SnapshotFetcher {
   private @Nullable String lackOfRoom;
   private int restTicks;
   private long unwantedTicks;
+  private volatile @Nullable AtomicLong held;
   private volatile Priority priority = Priority.AWAITED;
 
   SnapshotFetcher(Replica replica, StateMachine<?> machine, FileTransfer files) {
@@ -56,6 +59,12 @@ final class SnapshotFetcher {
 
   boolean running() {
     return running;
+  }
+
+  /** Any thread. */
+  OptionalLong bytesHeld() {
+    AtomicLong bytes = held;
+    return bytes == null ? OptionalLong.empty() : OptionalLong.of(bytes.get());
   }
 
   /** Returns why the last snapshot on offer was not fetched, if the disk was the reason. */
@@ -97,6 +106,7 @@ final class SnapshotFetcher {
           .whenCompleteAsync(
               (_, failure) -> {
                 running = false;
+                held = null;
                 if (failure != null) {
                   LOG.info(
                       "Group {} got no snapshot from {}: {}",
@@ -176,7 +186,9 @@ final class SnapshotFetcher {
         replica.config.group(),
         offer.manifest().totalBytes(),
         leader);
-    copying = files.fetch(List.of(leader), offer.manifest(), folder, () -> priority, _ -> {});
+    var bytes = new AtomicLong();
+    held = bytes;
+    copying = files.fetch(List.of(leader), offer.manifest(), folder, () -> priority, bytes::set);
     return copying
         .thenComposeAsync(_ -> check(leader), replica.strand)
         .thenComposeAsync(_ -> install(leader, offer), replica.strand)

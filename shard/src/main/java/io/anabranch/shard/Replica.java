@@ -48,6 +48,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -525,6 +526,12 @@ final class Replica implements ShardHost, LocalShard {
   @Override
   public boolean isCommitting(DatabaseId database, TableId table) {
     return state.isCommitting(database, table);
+  }
+
+  @Override
+  public OptionalLong snapshotBytes() {
+    RaftGroup<Long> opened = raft;
+    return opened == null ? OptionalLong.empty() : opened.snapshotBytes();
   }
 
   @Override

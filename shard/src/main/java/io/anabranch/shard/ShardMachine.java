@@ -374,7 +374,13 @@ final class ShardMachine implements StateMachine<Long> {
     Scheduler scheduler = replica.scheduler();
     return scheduler
         .offload(opening)
-        .thenApplyAsync(replica::replaceStore, replica.loop())
+        .thenApplyAsync(
+            installed -> {
+              // The command that waited is in the past of the new store.
+              stalled = false;
+              return replica.replaceStore(installed);
+            },
+            replica.loop())
         .thenCompose(old ->
             scheduler.offload(() -> {
               old.abandon();

@@ -41,6 +41,11 @@ public final class SimulatedNetwork {
     Duration of(NodeId from, NodeId to, Message message);
   }
 
+  /** Hears of each answer that reaches its caller. */
+  public interface Listener {
+    void answered(NodeId caller, NodeId server, int group, Object answer);
+  }
+
   private final World world;
   private final Map<NodeId, Endpoint> endpoints = new HashMap<>();
   private final Map<Link, Long> busyUntil = new HashMap<>();
@@ -49,6 +54,7 @@ public final class SimulatedNetwork {
   private double lossChance;
   private double resetChance = 0.8;
   private Lateness lateness = (_, _, _) -> Duration.ZERO;
+  private Listener listener = (_, _, _, _) -> {};
 
   public SimulatedNetwork(World world) {
     this.world = world;
@@ -86,6 +92,10 @@ public final class SimulatedNetwork {
   /** Lets later messages pass some, which may then also reach the next life of their receiver. */
   public void makeLate(Lateness newLateness) {
     lateness = newLateness;
+  }
+
+  public void listen(Listener newListener) {
+    listener = newListener;
   }
 
   public void loseWithChance(double chance) {
@@ -192,6 +202,7 @@ public final class SimulatedNetwork {
                                     request.getClass(),
                                     () -> call.complete(reply))));
               });
+      future.thenAccept(answer -> listener.answered(self(), to, group, answer));
       future.whenComplete((answer, failure) ->
           world.trace(() ->
               request.getClass().getSimpleName()

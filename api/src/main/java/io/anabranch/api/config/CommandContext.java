@@ -4,6 +4,7 @@ import io.anabranch.api.ApiClient;
 import io.anabranch.api.Operation;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What the command line gives to a command of another module, as picocli's parent command. */
 public interface CommandContext {
@@ -21,6 +22,11 @@ public interface CommandContext {
   interface Progress extends AutoCloseable {
     /** Shows the work done so far. A total of 0 is unknown; a new activity starts a new bar. */
     void update(String activity, long done, long total, Operation.Unit unit);
+
+    /**
+     * Shows a share of some work, and the time that the server expects its slowest shard to need.
+     */
+    void update(String activity, double share, @Nullable Number secondsLeft);
 
     /** Shows how far one of the catalog's operations is. */
     void update(Operation step);

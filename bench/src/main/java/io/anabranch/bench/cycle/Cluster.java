@@ -98,7 +98,8 @@ public record Cluster(
     for (BranchStatus.Copy copy = api.branchStatus(branch).copy();
         copy != null && copy.tables().stream().anyMatch(wanted);
         copy = api.branchStatus(branch).copy()) {
-      progress.update("copy", copy.bytesCopied(), copy.bytesTotal(), Operation.Unit.BYTES);
+      double share = (double) copy.bytesCopied() / Math.max(1, copy.bytesTotal());
+      progress.update("copy", share, copy.secondsLeft());
       Uninterruptibles.sleepUninterruptibly(BUILD_POLL);
     }
   }
@@ -145,9 +146,17 @@ public record Cluster(
     return awaitMerge(branch, MergeStatus.State.MERGED);
   }
 
+  private void showMerge(MergeStatus now) {
+    MergeStatus.SlowestShard slowest = now.slowestShard();
+    if (slowest == null) {
+      show("merge", 0, 0);
+    } else {
+      progress.update("merge", slowest.done(), now.secondsLeft());
+    }
+  }
+
   private MergeStatus awaitMerge(String branch, MergeStatus.State expected) {
-    MergeStatus status =
-        api.awaitMerge(branch, now -> show("merge", now.rowsCopied(), now.rowsTotal()));
+    MergeStatus status = api.awaitMerge(branch, this::showMerge);
     if (status.state() != expected) {
       throw new ApiException(
           Objects.requireNonNullElse(

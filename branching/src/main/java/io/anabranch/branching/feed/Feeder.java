@@ -258,7 +258,7 @@ public final class Feeder {
     LOG.info(
         "Seeding shard {} with {} bytes from {} at position {}",
         host.shard().shard(),
-        bytes,
+        view.mirror().tables() == null ? checkpoint.bytesOfTables() : bytes,
         checkpoint.holder(),
         checkpoint.tail().position());
     writer.log(new MirrorCommand.BeginSeed(checkpoint, missed, true));

@@ -12,8 +12,13 @@ import io.anabranch.net.Request;
 import io.anabranch.net.files.FileManifest;
 import io.anabranch.shard.role.Wholeness;
 import io.anabranch.store.ExportPart;
+import io.anabranch.store.TreeId;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** All that a branch node may ask of a production shard. None of it changes production. */
@@ -62,6 +67,20 @@ public final class FeedRequests {
 
     public Checkpoint inOnePiece() {
       return new Checkpoint(holder, manifest, tail, tables, null);
+    }
+
+    /** Leaves out the parts that no present table has, such as those that a revert keeps. */
+    public long bytesOfTables() {
+      Set<TreeId> present = tables.current().trees();
+      Set<String> others =
+          Objects.requireNonNullElse(parts, List.<ExportPart>of()).stream()
+              .filter(part -> Collections.disjoint(part.trees(), present))
+              .flatMap(part -> part.files().stream())
+              .collect(Collectors.toSet());
+      return manifest.files().stream()
+          .filter(file -> !others.contains(file.name()))
+          .mapToLong(FileManifest.Entry::bytes)
+          .sum();
     }
 
     /** Returns the id under which some of the files are fetched. */

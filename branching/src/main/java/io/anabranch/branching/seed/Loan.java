@@ -9,6 +9,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.net.files.FileManifest;
 import io.anabranch.store.ExportPart;
 import io.anabranch.store.TreeId;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -91,6 +92,12 @@ record Loan(FeedRequests.Checkpoint checkpoint, Piece head, List<Piece> pieces) 
   /** Returns its piece that has the same trees as one of any loan. */
   Optional<Piece> like(Piece other) {
     return pieces.stream().filter(piece -> piece.ownTrees.equals(other.ownTrees)).findFirst();
+  }
+
+  /** Returns whether this replica has every piece that a peer needs. Blocks. */
+  boolean isWholeOnDisk() {
+    return pieces.stream()
+        .allMatch(piece -> piece.ownTrees.isEmpty() || Files.exists(piece.folder));
   }
 
   boolean covers(Set<TreeId> trees) {

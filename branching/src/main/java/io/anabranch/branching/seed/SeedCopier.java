@@ -368,7 +368,7 @@ public final class SeedCopier implements AutoCloseable {
     if (present.isWhole()) {
       return 0;
     }
-    long total = Math.max(1, present.seed.checkpoint().manifest().totalBytes());
+    long total = Math.max(1, present.bytesTotal);
     long stepsDone = Math.min(STEPS_OF_A_COPY - 1, STEPS_OF_A_COPY * present.bytesCopied() / total);
     // One that can answer from some tables is ahead of any that cannot.
     return ((present.servesSome() ? 1 : 2) * STEPS_OF_A_COPY - (int) stepsDone) * WORK_OF_A_STEP;
@@ -397,10 +397,11 @@ public final class SeedCopier implements AutoCloseable {
     return switch (step) {
       case SeedSources.Copy(NodeId source) ->
           "is copying the mirror from %s: %,d of %,d bytes"
-              .formatted(
-                  source, present.bytesCopied(), present.seed.checkpoint().manifest().totalBytes());
+              .formatted(source, present.bytesCopied(), present.bytesTotal);
       case SeedSources.AwaitTurn _ -> "will copy the mirror once another replica has";
-      case SeedSources.TakeSnapshot _ -> "needs the mirror in a snapshot from a peer";
+      case SeedSources.TakeSnapshot _ ->
+          "is copying the mirror in a snapshot from its leader: %,d bytes so far"
+              .formatted(host.snapshotBytes().orElse(0));
       case SeedSources.AwaitPeers(List<NodeId> silent) ->
           "waits for %s, which may hold the only copy of the mirror; start or replace it"
               .formatted(String.join(" and ", silent.stream().map(NodeId::name).toList()));
@@ -451,7 +452,8 @@ public final class SeedCopier implements AutoCloseable {
   }
 
   private CompletableFuture<Answer> answer(Holding holding) {
-    return CompletableFuture.completedFuture(new Answer(holding, bytesCopied()));
+    long bytes = bytesCopied() + host.snapshotBytes().orElse(0);
+    return CompletableFuture.completedFuture(new Answer(holding, bytes));
   }
 
   /** Returns whether that seed is the one under way. */

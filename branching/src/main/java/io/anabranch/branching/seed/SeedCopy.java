@@ -58,6 +58,7 @@ final class SeedCopy {
 
   final MirrorState.Seed seed;
   final Store store;
+  final long bytesTotal;
   private final ShardHost host;
   private final Scheduler scheduler;
   private final Transport transport;
@@ -92,6 +93,7 @@ final class SeedCopy {
     awaited = means.awaited();
     needsMajority = quorum == BuildQuorum.MAJORITY;
     this.seed = seed;
+    bytesTotal = seed.checkpoint().bytesOfTables();
     host = means.host();
     transport = means.transport();
     files = means.files();
@@ -136,7 +138,7 @@ final class SeedCopy {
   }
 
   long bytesCopied() {
-    return Math.max(0, seed.checkpoint().manifest().totalBytes() - bytesLeft());
+    return Math.max(0, bytesTotal - bytesLeft());
   }
 
   private long bytesLeft() {
@@ -204,6 +206,7 @@ final class SeedCopy {
         woken = new CompletableFuture<>();
         reviewLanding();
         if (staged && later.haveCome()) {
+          offerFilesOnlyIfWhole();
           whole = true;
         } else if (!flushed) {
           inTurn(this::flush);
@@ -232,6 +235,13 @@ final class SeedCopy {
     }
     failure = null;
     return Done.DONE;
+  }
+
+  /** Peers can use only all of the first checkpoint, and take a snapshot if its head is gone. */
+  private void offerFilesOnlyIfWhole() {
+    if (!scheduler.await(scheduler.offload(first::isWholeOnDisk))) {
+      scheduler.await(files.delete(first.head()));
+    }
   }
 
   private void logEnd(Duration took) {
@@ -318,6 +328,9 @@ final class SeedCopy {
       scheduler.sleep(pause);
       return;
     }
+    if (host.snapshotBytes().isPresent()) {
+      sources.snapshotComes();
+    }
     SeedSources.Step next = sources.next(answers);
     if (next instanceof SeedSources.AwaitPeers
         && !needsMajority
@@ -346,12 +359,15 @@ final class SeedCopy {
         && peers.isMajorityWith(scheduler.await(peers.countWitnesses(reached, seed.generation())));
   }
 
-  /** Copies once a peer has the seed, so that production lends it only once. */
+  /**
+   * Copies once a peer has the seed, so that production lends it only once. No snapshot holds a
+   * seed before its adoption.
+   */
   private void followLeader() {
     Map<NodeId, SeedRequests.Answer> answers =
         scheduler.await(peers.ask(new SeedRequests.Seek(seed.generation())));
     if (answers.values().stream().anyMatch(SeedRequests.Answer::hasRows)
-        && sources.next(answers) instanceof SeedSources.Copy(NodeId source)) {
+        && sources.nextOfFiles(answers) instanceof SeedSources.Copy(NodeId source)) {
       fillFrom(source);
     } else {
       scheduler.sleep(POLL);

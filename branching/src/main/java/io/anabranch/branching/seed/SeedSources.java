@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where a replica gets a seed that the log has adopted without it: from a peer's files,
- * else from production's checkpoint, else in a snapshot. It goes on without the rows only if every
+ * else in a snapshot, else from production's checkpoint. It goes on without the rows only if every
  * replica says that it has none, since a silent one may hold rows that cannot be made again. Only a
  * {@link SeedWitness} can rule that out.
  */
@@ -41,6 +41,9 @@ final class SeedSources {
   /** A silent replica has this long to come back, since its copy saves a new one. */
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
+  /** These take half a minute. A peer that has the rows lends a snapshot only once it leads. */
+  private static final int MOST_WAITS_FOR_AN_OFFER = 60;
+
   private final Scheduler scheduler;
   private final List<NodeId> peers;
   private final List<NodeId> before;
@@ -49,6 +52,7 @@ final class SeedSources {
   private final Set<NodeId> spoiled = new HashSet<>();
   private final Set<NodeId> failed = new HashSet<>();
   private @Nullable Long waitsSinceNanos;
+  private int waitsForAnOffer;
 
   SeedSources(Scheduler scheduler, List<NodeId> peers, List<NodeId> before, NodeId lender) {
     this.scheduler = scheduler;
@@ -67,7 +71,22 @@ final class SeedSources {
     spoiled.add(source);
   }
 
+  /** Notes that a snapshot is on its way. */
+  void snapshotComes() {
+    waitsForAnOffer = 0;
+  }
+
   Step next(Map<NodeId, Answer> answers) {
+    Step step = nextOfFiles(answers);
+    if (step.equals(new Copy(lender)) && awaitsSnapshot(answers)) {
+      failed.clear();
+      return new TakeSnapshot();
+    }
+    return step;
+  }
+
+  /** Takes any files before a snapshot, even production's. */
+  Step nextOfFiles(Map<NodeId, Answer> answers) {
     if (isDeleted(answers)) {
       return new GoWithout();
     }
@@ -93,6 +112,13 @@ final class SeedSources {
     }
     List<NodeId> silent = peers.stream().filter(peer -> !answers.containsKey(peer)).toList();
     return silent.isEmpty() ? new GoWithout() : new AwaitPeers(silent);
+  }
+
+  /** A snapshot would link the very files that have arrived damaged from its lender. */
+  private boolean awaitsSnapshot(Map<NodeId, Answer> answers) {
+    return answers.entrySet().stream()
+            .anyMatch(answer -> answer.getValue().hasRows() && !spoiled.contains(answer.getKey()))
+        && waitsForAnOffer++ < MOST_WAITS_FOR_AN_OFFER;
   }
 
   /** Notes a wait for silent peers, and returns true each time that it has lasted long enough. */

@@ -64,18 +64,20 @@ public final class Verifier {
 
   /** Starts or watches a verification. For the loop. */
   public CompletableFuture<BranchRequests.Verification> watch(BranchRequests.Verify request) {
-    host.data().lost().requireRowsOf(host.data().started(request.branch()));
+    Branch branch = host.data().started(request.branch());
+    if (host.data().lost().awaitsRowsOf(branch)) {
+      return awaitBuilt(request);
+    }
+    host.data().lost().requireRowsOf(branch);
     Job known = jobs.get(request.verificationId());
     if (known == null && !isBuilt(request.branch())) {
-      Trees.failure(host.data().store(), host.data().started(request.branch()).trees())
+      Trees.failure(host.data().store(), branch.trees())
           .ifPresent(failure -> {
             throw new SqlException(
                 SqlState.INSUFFICIENT_RESOURCES,
                 "the branch could not build its tables: " + failure);
           });
-      return host.waiters()
-          .until(() -> isBuilt(request.branch()), Duration.ofMillis(request.waitMillis()))
-          .thenApply(_ -> new Findings().report(false));
+      return awaitBuilt(request);
     }
     Job job = known != null ? known : start(request, 1);
     return host.waiters()
@@ -98,11 +100,19 @@ public final class Verifier {
         });
   }
 
-  /** It is the built tables that are verified, so a verification waits for them. */
+  private CompletableFuture<BranchRequests.Verification> awaitBuilt(BranchRequests.Verify request) {
+    return host.waiters()
+        .until(() -> isBuilt(request.branch()), Duration.ofMillis(request.waitMillis()))
+        .thenApply(_ -> new Findings().report(false));
+  }
+
+  /** It is the built tables that are verified, so it waits for them, also after a lost mirror. */
   private boolean isBuilt(DatabaseId id) {
     Branch branch = host.data().branch(id);
     return branch == null
-        || (branch.isBuilt(host.data().store()) && host.data().store().absentTrees().isEmpty());
+        || (branch.isBuilt(host.data().store())
+            && host.data().store().absentTrees().isEmpty()
+            && !host.data().lost().awaitsRowsOf(branch));
   }
 
   private Job start(BranchRequests.Verify request, int tries) {

@@ -54,6 +54,26 @@ class SeedSourcesTest {
   }
 
   @Test
+  void productionSendsAgainOnlyIfNoSnapshotComes() {
+    var answers = Map.of(FIRST, new Answer(Holding.ROWS, 0), SECOND, NOTHING);
+    for (int i = 0; i < 1000; i++) {
+      sources.snapshotComes();
+      assertThat(settled(answers)).isEqualTo(new SeedSources.TakeSnapshot());
+    }
+    for (int i = 0; i < 1000; i++) {
+      sources.next(answers);
+    }
+    assertThat(sources.next(answers)).isEqualTo(new SeedSources.Copy(PRODUCTION));
+  }
+
+  @Test
+  void aLaterSeedDoesNotWaitForASnapshotThatWouldLackIt() {
+    var answers = Map.of(FIRST, new Answer(Holding.ROWS, 0), SECOND, NOTHING);
+    settled(answers);
+    assertThat(sources.nextOfFiles(answers)).isEqualTo(new SeedSources.Copy(PRODUCTION));
+  }
+
+  @Test
   void damagedFilesAreNotCopiedTwice() {
     var answers = Map.of(FIRST, FILES, SECOND, NOTHING);
     sources.spoiled(FIRST);

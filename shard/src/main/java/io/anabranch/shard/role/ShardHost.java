@@ -10,6 +10,7 @@ import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -61,6 +62,9 @@ public interface ShardHost {
 
   /** Returns whether the next command of the log waits for trees. Any thread. */
   boolean stalled();
+
+  /** Returns how much has come of a snapshot, if one is on its way. Any thread. */
+  OptionalLong snapshotBytes();
 
   /** Looks again at a command that was waiting for trees, and at the role's unfinished work. */
   void retryApply();

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -151,6 +152,11 @@ final class FakeLog implements RaftGroup<Long> {
         throw new AssertionError("no part of a commit");
       }
     };
+  }
+
+  @Override
+  public OptionalLong snapshotBytes() {
+    return OptionalLong.empty();
   }
 
   @Override

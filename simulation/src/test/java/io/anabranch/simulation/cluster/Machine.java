@@ -87,6 +87,10 @@ public final class Machine {
     return role;
   }
 
+  List<Replica> replicas() {
+    return List.copyOf(replicas.values());
+  }
+
   Optional<Replica> replica(int shard) {
     return Optional.ofNullable(replicas.get(shard));
   }

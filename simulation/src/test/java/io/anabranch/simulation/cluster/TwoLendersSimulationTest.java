@@ -1,9 +1,14 @@
 package io.anabranch.simulation.cluster;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Messages;
+import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import io.anabranch.branching.production.LogRetention;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
 import io.anabranch.simulation.Seeds;
 import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
@@ -18,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -66,6 +72,7 @@ class TwoLendersSimulationTest {
     private final Trouble trouble;
     private final List<Machine> lenders = new ArrayList<>();
     private final Set<Machine> slow = new HashSet<>();
+    private final SetMultimap<Integer, NodeId> borrowers = LinkedHashMultimap.create();
     private int strikesLeft = 3;
     private int mixed;
 
@@ -91,6 +98,7 @@ class TwoLendersSimulationTest {
       archives.change();
       director.sleep(Duration.ofSeconds(5));
       cluster.machines().forEach(machine -> machine.onFailpoint(this::atStep));
+      cluster.network.listen(this::noteBorrower);
       var branch = new Messages.CreateBranch(trouble == Trouble.PAUSE, null);
       client.finish(client.call(Endpoint.CREATE, Developer.CHANGED, branch));
       if (trouble != Trouble.PAUSE) {
@@ -106,6 +114,42 @@ class TwoLendersSimulationTest {
       }
       archives.audit();
       world.check(trouble != Trouble.NONE || mixed > 0, "a table came from both lenders");
+      awaitEveryReplica();
+      archives.audit();
+      world.check(!borrowers.isEmpty(), "production's files are seen to be sent");
+      // Each leader copies for itself, and only a crash changes the leader.
+      world.check(
+          trouble == Trouble.CRASHED_RECEIVER || borrowers.size() == borrowers.keySet().size(),
+          "production sends a shard's tables to one replica",
+          borrowers);
+    }
+
+    /** Only pieces of files are answered with plain bytes. */
+    private void noteBorrower(NodeId caller, NodeId server, int group, Object answer) {
+      if (answer instanceof Bytes piece
+          && piece.length() > 0
+          && branchMachines().anyMatch(machine -> machine.id.equals(caller))
+          && branchMachines().noneMatch(machine -> machine.id.equals(server))) {
+        borrowers.put(group, caller);
+      }
+    }
+
+    private Stream<Machine> branchMachines() {
+      return cluster.machines().stream().filter(machine -> machine.kind == NodeKind.BRANCH_SHARD);
+    }
+
+    private void awaitEveryReplica() {
+      while (!branchMachines()
+          .allMatch(machine ->
+              machine.process().alive()
+                  && machine.groups().stream().allMatch(group -> group.status().caughtUp())
+                  && machine.replicas().stream().allMatch(Play::hasTheMirror))) {
+        director.sleep(Duration.ofSeconds(1));
+      }
+    }
+
+    private static boolean hasTheMirror(Machine.Replica replica) {
+      return !replica.host().stalled() && replica.host().store().absentTrees().isEmpty();
     }
 
     private void disturb() {
