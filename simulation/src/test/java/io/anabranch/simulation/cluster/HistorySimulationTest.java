@@ -39,8 +39,6 @@ class HistorySimulationTest {
   private static final Set<String> OVERTAKEN =
       Set.of(
           SqlState.DUPLICATE_COLUMN.code(),
-          SqlState.DUPLICATE_TABLE.code(),
-          SqlState.DIVISION_BY_ZERO.code(),
           SqlState.UNDEFINED_COLUMN.code(),
           SqlState.UNIQUE_VIOLATION.code(),
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.code());
@@ -336,7 +334,11 @@ class HistorySimulationTest {
       try {
         return Optional.of(client.insist(branch, work));
       } catch (SqlConnection.Failure e) {
-        if (!OVERTAKEN.contains(e.state)) {
+        boolean overtaken =
+            OVERTAKEN.contains(e.state)
+                || (migrations.isLinear() && e.state.equals(SqlState.DIVISION_BY_ZERO.code()))
+                || (migrations.withSeeds() && e.state.equals(SqlState.DUPLICATE_TABLE.code()));
+        if (!overtaken) {
           throw e;
         }
         world.count("tool failed with " + e.state);
