@@ -98,14 +98,17 @@ public final class HistoryRequests {
   }
 
   /**
-   * What a switch does to the seed rows on one shard of a branch, where they are own rows.
+   * What a switch does to the seed rows on one shard. A branch has them as own rows. On production
+   * they travel in the cargo, and only {@code parents} is set.
    *
    * @param riding the tables in which the switch's rider brings new ones
    * @param restored those that a reset leaves
    * @param merged those that production has by now, as they are before the switch
+   * @param parents by the id of a foreign key that the switch must prove, the values that seed rows
+   *     offer from the swap on. Rows that are there already may want those
    */
-  public record Planting(Set<TableId> riding, List<RowChange> restored, List<RowChange> merged) {
-    public static final Planting NONE = new Planting(Set.of(), List.of(), List.of());
+  public record Planting(Set<TableId> riding, List<RowChange> restored, List<RowChange> merged, Map<Long, Set<Bytes>> parents) {
+    public static final Planting NONE = new Planting(Set.of(), List.of(), List.of(), Map.of());
 
     public Set<TableId> restoredTables() {
       return restored.stream().map(RowChange::table).collect(Collectors.toSet());

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param revert the change that would revert this one, if production is to keep its shadows current
  * @param resetTables the only tables whose own rows a reset discards, or null for all
  * @param pinning the history that one shard of a branch takes with its base
- * @param planting what becomes of the seed rows on one shard of a branch
+ * @param planting what becomes of the seed rows on one shard
  */
 public record SwitchPlan(
     long fromVersion,

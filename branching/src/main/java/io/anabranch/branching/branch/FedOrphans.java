@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import java.util.Set;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.read.Trees;
@@ -56,7 +57,7 @@ public final class FedOrphans {
           counted.add(inTrees(branch, key.child(), store));
         }
       }
-      var scan = new OrphanScan(key);
+      var scan = new OrphanScan(key, Set.of());
       TableReader children = Objects.requireNonNull(fedRows(branch, key.child(), store));
       TableReader parents = fedRows(branch, key.parent(), store);
       while (scan.hasMore() && scan.rowsRead() < mostRows / keys.size()) {

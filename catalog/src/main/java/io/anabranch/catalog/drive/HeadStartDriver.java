@@ -92,8 +92,7 @@ final class HeadStartDriver {
           new Switch(
               id,
               DatabaseId.PRODUCTION,
-              queue.beside(id, Keeping.revertible(now, kept)),
-              List.of()));
+              queue.beside(id, Keeping.revertible(now, kept)), List.of()).with(SeedCourier.parents(leader, state, merge, diff)));
       draft.audit(task.user(), "merge.build_ahead", merge.branchName(), "");
     });
   }
@@ -146,7 +145,8 @@ final class HeadStartDriver {
         || MergeDriver.isBeingRebased(state, merge)
         || !MergeDriver.gives(diff, StoredChanges.visible(built.plan().change()))
         || !Keeping.stored(state, kept.change()).equals(built.plan().change())
-        || !Approvals.uncovered(state, merge, diff).isEmpty()
+        || !Objects.equals(built.seeding(), SeedCourier.parents(leader, state, merge, diff))
+ || !Approvals.uncovered(state, merge, diff).isEmpty()
         || new ProductionQueue(state)
             .ahead(heir, diff.forProduction())
             .anyMatch(other -> !other.id().equals(task.id()))) {

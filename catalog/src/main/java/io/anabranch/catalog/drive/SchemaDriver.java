@@ -122,7 +122,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
             SwitchPlan.edit(now.version(), result.change(), anchor),
             result.notices(),
             BranchSeeds.of(state, state.branch(database))
-                .forEdit(result.change(), edits, ddl.seeds(), shardCount()));
+                .forEdit(result.change(), edits, ddl, shardCount()));
       }
     });
   }

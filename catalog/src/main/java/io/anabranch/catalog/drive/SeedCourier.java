@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.catalog.state.Switch;
 import io.anabranch.api.Diff;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
@@ -93,6 +94,12 @@ public final class SeedCourier {
               "production has changed a table in which branch %1$s has seed rows, and with it their statements; run: anabranch merge request %1$s"
                   .formatted(branch.name())));
     }
+  }
+
+  /** Returns what the switch of a merge is told of its seed rows. */
+  static Switch.@Nullable Seeding parents(Leader leader, CatalogState state, Merge merge, MergeResult diff) {
+    Branch branch = state.branch(merge.branch());
+    return BranchSeeds.of(state, branch).forMerge(diff, HistoryCourier.tablesOf(state, branch, merge.review().historyTables()), leader.production().count());
   }
 
   /** Adds the rows for one attempt of a merge, and notes them in the merge. */

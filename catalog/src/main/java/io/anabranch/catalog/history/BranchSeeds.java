@@ -1,5 +1,10 @@
 package io.anabranch.catalog.history;
 
+import io.anabranch.catalog.state.Task;
+import com.google.common.collect.Streams;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.base.Bytes;
@@ -40,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 public final class BranchSeeds {
   /** A shard applies its share in one step, and other writes wait for that. */
   private static final int MOST_ENTRIES = 60_000;
+
+  /** Digits that are no part of a word, a UUID's group or a fraction. */
+  private static final Pattern NUMBER = Pattern.compile("(?<![\\p{Alnum}.])\\d++(?!\\p{Alpha})");
 
   private final Branch.Definition branch;
   private final Seeds seeds;
@@ -84,6 +92,17 @@ public final class BranchSeeds {
    */
   public Seeds carried(MergeResult diff, Set<String> histories) {
     return outside(histories).across(diff.forBranch());
+  }
+
+  /** Returns what a merge's switch must know of them, if they are parents under its foreign keys. */
+  public @Nullable Seeding forMerge(MergeResult diff, Set<String> histories, int shards) {
+    if (seeds.all().isEmpty() || !conflicts(diff).isEmpty()) {
+      return null;
+    }
+    List<Map<Long, Set<Bytes>>> parents = carried(diff, histories).parents(diff.forProduction(), false, shards);
+    return parents.stream().allMatch(Map::isEmpty)
+        ? null
+        : new Seeding(parents.stream().map(values -> new Planting(Set.of(), List.of(), List.of(), values)).toList(), List.of());
   }
 
   public Seeds outside(Set<String> histories) {
@@ -157,10 +176,11 @@ public final class BranchSeeds {
    * Returns what DDL does to them, or throws if no merge could carry the result.
    *
    * @param edits all the branch's, with this change
-   * @param sent the rows that ride it
-   */
+   * @param ddl its statements, and the rows that ride it
+ */
   public @Nullable Seeding forEdit(
-      SchemaChange change, SchemaChange edits, SeedRowRequests.@Nullable Seeds sent, int shards) {
+      SchemaChange change, SchemaChange edits, Task.RunDdl ddl, int shards) {
+ SeedRowRequests.Seeds sent = ddl.seeds();
     if (sent == null && seeds.all().isEmpty()) {
       return null;
     }
@@ -175,14 +195,9 @@ public final class BranchSeeds {
           throw SeedRowRequests.besideAlteration(table);
         });
     requireWithinLimits(unmerged);
-    requireNoStandIn(added, unmerged);
+    requireNoStandIn(ddl.statements(), added, all);
     return new Seeding(
-        added.byShard(shards).stream()
-            .map(rows ->
-                new Planting(
-                    rows.stream().map(RowChange::table).collect(Collectors.toSet()),
-                    List.of(),
-                    List.of()))
+        Streams.zip(added.byShard(shards).stream(), added.parents(change, true, shards).stream(), (rows, parents) -> new Planting( rows.stream().map(RowChange::table).collect(Collectors.toSet()), List.of(), List.of(), parents))
             .toList(),
         all.all());
   }
@@ -222,22 +237,30 @@ public final class BranchSeeds {
     }
   }
 
-  /** A branch draws far from where other values lie, so one that equals a stand-in was read. */
-  private static void requireNoStandIn(Seeds added, Seeds all) {
-    Set<Long> standIns = new HashSet<>();
+  /**
+   * A branch draws far from where other values lie, so a number that equals a stand-in was read from
+   * its row. It would name no row in production, be it in a value of any type or in a statement.
+   */
+  private static void requireNoStandIn(List<String> statements, Seeds added, Seeds all) {
+    Set<String> standIns = new HashSet<>();
     for (Seed seed : all.all()) {
       SeedTable table = all.tableOf(seed);
       table
           .counted(seed.redrawn())
-          .forEach(column -> table.numbers(seed, column).forEach(standIns::add));
+          .forEach(column -> table.texts(seed, column).forEach(standIns::add));
     }
-    for (Seed seed : standIns.isEmpty() ? List.<Seed>of() : added.all()) {
+    if (standIns.isEmpty()) {
+      return;
+    }
+    Predicate<String> hasStandIn =
+        text -> NUMBER.matcher(text).results().map(MatchResult::group).anyMatch(standIns::contains);
+    if (statements.stream().anyMatch(hasStandIn)) {
+      throw SeedRowRequests.ofStandIn("DDL or an UPDATE with the serial value of a seed row");
+    }
+    for (Seed seed : added.all()) {
       SeedTable table = added.tableOf(seed);
-      for (Column column : table.table().columns()) {
-        if (column.type().isInteger()
-            && column.generated() == null
-            && !seed.redrawn().contains(column.id())
-            && table.numbers(seed, column).anyMatch(standIns::contains)) {
+      for (Column column : table.table().visibleColumns()) {
+        if (!SeedTable.standsIn(seed, column) && table.texts(seed, column).anyMatch(hasStandIn)) {
           throw SeedRowRequests.ofStandIn(
               "giving column \"%s\" the serial value of another seed row".formatted(column.name()));
         }
@@ -262,7 +285,7 @@ public final class BranchSeeds {
             .toList();
     return new Seeding(
         seeds.only(seed -> fed && isMerged(seed)).byShard(shards).stream()
-            .map(rows -> new Planting(Set.of(), List.of(), rows))
+            .map(rows -> new Planting(Set.of(), List.of(), rows, Map.of()))
             .toList(),
         new Seeds(staying, seeds.schema()).across(change).all());
   }
@@ -274,7 +297,7 @@ public final class BranchSeeds {
         ? null
         : new Seeding(
             restored.byShard(shards).stream()
-                .map(rows -> new Planting(Set.of(), rows, List.of()))
+                .map(rows -> new Planting(Set.of(), rows, List.of(), Map.of()))
                 .toList(),
             seeds.all());
   }

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.history;
 
+import java.util.Collections;
 import io.anabranch.api.Diff;
 import io.anabranch.base.Bytes;
 import io.anabranch.catalog.state.Seed;
@@ -92,6 +93,18 @@ final class SeedTable {
         .filter(
             column -> ids.contains(column.id()) && column.isCounted() && column.type().isInteger())
         .toList();
+  }
+
+  /** Returns whether a column's values will be others in production. */
+  static boolean standsIn(Seed seed, Column column) {
+    return seed.redrawn().contains(column.id())
+        || (column.generated() != null && !Collections.disjoint(seed.redrawn(), Exprs.columns(column.generated())));
+  }
+
+  Stream<String> texts(Seed seed, Column column) {
+    return seed.rows().stream()
+        .flatMap(row -> Stream.ofNullable(codec.get(row, table.position(column.id()))))
+        .map(value -> TextFormat.format(column.type(), value, ZoneOffset.UTC));
   }
 
   LongStream numbers(Seed seed, Column column) {

@@ -1,5 +1,10 @@
 package io.anabranch.catalog.history;
 
+import io.anabranch.model.schema.Reference;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.row.EntryEncoder;
+import io.anabranch.model.change.UnprovenKeys;
+import java.util.HashSet;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
@@ -158,6 +163,31 @@ public final class Seeds {
       seed.rows().forEach(row -> rows.get(table.shardOf(row, shards)).add(table.insertOf(row)));
     }
     return rows;
+  }
+
+  /**
+   * Returns, for each shard, the values that they offer to the foreign keys which a change must
+   * prove. They are in the schema that it leaves.
+   *
+   * @param standIns whether those count, as they do on the branch alone
+   */
+  List<Map<Long, Set<Bytes>>> parents(SchemaChange change, boolean standIns, int shards) {
+    List<Map<Long, Set<Bytes>>> offered = Stream.<Map<Long, Set<Bytes>>>generate(HashMap::new).limit(shards).toList();
+    for (Reference reference : UnprovenKeys.of(schema, change)) {
+      List<Column> columns = reference.parentColumns();
+      var encoder = new EntryEncoder(reference.parent().layout(), Index.Part.ascending(columns), null);
+      for (Seed seed : only(each -> each.table().equals(reference.parent().id())).all) {
+        if (standIns || columns.stream().noneMatch(column -> SeedTable.standsIn(seed, column))) {
+          for (Bytes row : seed.rows()) {
+            EntryEncoder.Entry value = Objects.requireNonNull(encoder.encode(Bytes.EMPTY, row));
+            if (!value.hasNull()) {
+              offered.get(tableOf(seed).shardOf(row, shards)).computeIfAbsent(reference.key().id(), _ -> new HashSet<>()).add(value.bytes());
+            }
+          }
+        }
+      }
+    }
+    return offered;
   }
 
   /** Returns how many rows they have in each table, by its name. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure logged before any shard is asked to cancel
  * @param rider null unless it has asked for the rows of its transaction
  * @param pinnings by shard, the history that a branch takes with its base; null if there is none
- * @param seeding null unless the branch has or gets seed rows
+ * @param seeding null unless the branch has or gets seed rows, or a merge brings some as parents
  */
 public record Switch(
     long id,

@@ -55,6 +55,10 @@ public record Index(
       boolean nullsFirst,
       @Nullable Integer mostEntryBytes,
       @Nullable Boolean nullsEqual) {
+    public static List<Part> ascending(List<Column> columns) {
+      return columns.stream().map(column -> new Part(column.reference(), false, false)).toList();
+    }
+
     public Part(Expr value, boolean descending, boolean nullsFirst) {
       this(value, descending, nullsFirst, null, null);
     }

@@ -56,8 +56,8 @@ public final class Link {
     Table parent = reference.parent();
     this.reference = reference;
     this.childRows = new RowCodec(reference.child().layout());
-    this.ofChild = new EntryEncoder(childRows.layout(), parts(reference.childColumns()), null);
-    this.ofParent = new EntryEncoder(parent.layout(), parts(reference.parentColumns()), null);
+    this.ofChild = new EntryEncoder(childRows.layout(), Index.Part.ascending(reference.childColumns()), null);
+    this.ofParent = new EntryEncoder(parent.layout(), Index.Part.ascending(reference.parentColumns()), null);
     this.types =
         reference.childColumns().stream()
             .map(Column::type)
@@ -74,7 +74,7 @@ public final class Link {
             parent
                 .findIndex(parentKey)
                 .map(Index::parts)
-                .orElseGet(() -> parts(parent.keyColumns())));
+                .orElseGet(() -> Index.Part.ascending(parent.keyColumns())));
     this.path = ChildPath.of(reference.child(), reference.key());
   }
 
@@ -273,9 +273,5 @@ public final class Link {
     return value -> targetCodec.encode(places.stream().map(codec.decode(value)::get).toList());
   }
 
-  private static List<Index.Part> parts(List<Column> columns) {
-    return columns.stream()
-        .map(column -> new Index.Part(column.reference(), false, false))
-        .toList();
-  }
+  
 }

@@ -27,13 +27,16 @@ public final class OrphanScan {
   private static final int STEPS_PER_LOOKUP = 8;
 
   private final Link link;
+  private final Set<Bytes> coming;
   private final Set<Bytes> knownParents = new HashSet<>();
   private long knownBytes;
   private long rowsRead;
   private @Nullable Bytes next = Bytes.EMPTY;
 
-  public OrphanScan(Reference reference) {
-    this.link = new Link(reference);
+  /** Takes the values whose parents are sure to come, though no table shows them yet. */
+  public OrphanScan(Reference reference, Set<Bytes> coming) {
+ this.link = new Link(reference);
+ this.coming = coming;
   }
 
   public Link link() {
@@ -71,7 +74,7 @@ public final class OrphanScan {
         }
       }
     }
-    wanted.removeIf(knownParents::contains);
+    wanted.removeIf(value -> knownParents.contains(value) || coming.contains(value));
     Set<Bytes> missing = parents == null ? wanted : withoutParent(wanted, parents);
     remember(Sets.difference(wanted, missing));
     return missing.isEmpty() ? List.of() : childrenOf(missing, children, new KeyRange(from, next));

@@ -1,5 +1,7 @@
 package io.anabranch.shard.switching;
 
+import io.anabranch.model.change.UnprovenKeys;
+import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -69,10 +71,9 @@ final class CargoWriter {
 
   CompletableFuture<Void> write() {
     Schema schema = term.database(DatabaseId.PRODUCTION).schema();
-    Set<Long> lasting =
-        Reference.allOf(change.applyTo(schema)).stream()
-            .map(each -> each.key().id())
-            .collect(Collectors.toSet());
+    Schema after = change.applyTo(schema);
+    // KeyFit checks the keys that the switch must prove, against the tables as they will be.
+    Set<Long> lasting = Sets.difference(keysOf(Reference.allOf(after)), keysOf(UnprovenKeys.of(after, change)));
     for (Table table : schema.tables()) {
       List<Bytes> deleted = cargo.deleted().getOrDefault(table.id(), List.of());
       List<Bytes> inserted =
@@ -92,6 +93,10 @@ final class CargoWriter {
       }
     }
     return nextSlice();
+  }
+
+  private static Set<Long> keysOf(List<Reference> references) {
+    return references.stream().map(each -> each.key().id()).collect(Collectors.toSet());
   }
 
   private CompletableFuture<Void> nextSlice() {

@@ -141,7 +141,7 @@ final class KeyFit {
             && (claim.vacates()
                 ? keepsChildren.test(claim.value())
                 : !offered.contains(claim.value())
-                    && !link.hasParent(read(link.parent()), claim.value()))) {
+                    && !keys.willHaveParent(link, read(link.parent()), claim.value()))) {
           return Optional.of(claim);
         }
       }

@@ -1,5 +1,7 @@
 package io.anabranch.shard.switching;
 
+import io.anabranch.base.Bytes;
+import java.util.Map;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.UnprovenKeys;
@@ -30,8 +32,9 @@ final class NewKeys {
   private final Set<TableId> tables;
   private final Translation translation;
   private final boolean isProduction;
+  private final Map<Long, Set<Bytes>> seeded;
 
-  private NewKeys(SchemaChange change, List<Reference> references, boolean isProduction) {
+  private NewKeys(SchemaChange change, List<Reference> references, boolean isProduction, Map<Long, Set<Bytes>> seeded) {
     this.change = change;
     this.links = references.stream().map(Link::new).toList();
     this.tables =
@@ -40,6 +43,7 @@ final class NewKeys {
             .collect(Collectors.toSet());
     this.translation = new Translation(links.isEmpty() ? SchemaChange.NONE : change);
     this.isProduction = isProduction;
+ this.seeded = seeded;
   }
 
   /**
@@ -52,16 +56,24 @@ final class NewKeys {
         isProduction || Boolean.TRUE.equals(plan.defersBuild())
             ? UnprovenKeys.of(
                 plan.change().applyTo(term.database(database).schema()), plan.change())
-            : List.of(),
-        isProduction);
+            : List.of(), isProduction, plan.seeds().parents());
   }
 
   NewKeys forAnotherThread() {
-    return new NewKeys(change, links.stream().map(Link::reference).toList(), isProduction);
+    return new NewKeys(change, links.stream().map(Link::reference).toList(), isProduction, seeded);
   }
 
   List<Link> links() {
     return links;
+  }
+
+  /** Returns the values whose parents are seed rows that commit with the swap. */
+  Set<Bytes> seeded(Link link) {
+    return seeded.getOrDefault(link.key().id(), Set.of());
+  }
+
+  boolean willHaveParent(Link link, TableReader parents, Bytes value) {
+    return seeded(link).contains(value) || link.hasParent(parents, value);
   }
 
   boolean concern(TableId table) {

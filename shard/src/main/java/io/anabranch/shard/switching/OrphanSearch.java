@@ -64,7 +64,7 @@ final class OrphanSearch {
     this.key = key;
     this.keys = keys;
     this.trees = term.database(key.database()).switchTrees(record().activePlan());
-    keys.links().forEach(link -> scans.add(new OrphanScan(link.reference())));
+    keys.links().forEach(link -> scans.add(new OrphanScan(link.reference(), keys.seeded(link))));
     this.judge = new SuspectJudge(keys);
   }
 

@@ -52,7 +52,7 @@ final class SuspectJudge {
       TableReader children = read.apply(link.child());
       Bytes value =
           suspect.isValue() ? suspect.bytes() : link.wantedBy(children.get(suspect.bytes()));
-      if (value == null || link.hasParent(read.apply(link.parent()), value)) {
+      if (value == null || keys.willHaveParent(link, read.apply(link.parent()), value)) {
         continue;
       }
       Optional<List<Bytes>> rows =
