@@ -337,6 +337,7 @@ final class BranchService {
                 branch,
                 store,
                 limit,
+                list::seededUnder,
                 FedOrphans.ROWS_FOR_A_REVIEW)
             : FedOrphans.addTo(
                 TableMisfits.list(
@@ -346,6 +347,7 @@ final class BranchService {
                 branch,
                 store,
                 limit,
+                list::seededUnder,
                 FedOrphans.ROWS_FOR_A_LISTING));
   }
 

@@ -156,7 +156,7 @@ final class OwnUniqueValuesTest {
     Misfit.Listing listing = pair.ask(new BranchRequests.ListMisfits(branch, 5));
     assertThat(listing.count()).isEqualTo(rows);
     assertThat(listing.first()).hasSize(5);
-    assertThat(pair.ask(new BranchRequests.ListMisfits(branch, 5, 1, null)))
+    assertThat(pair.ask(new BranchRequests.ListMisfits(branch, 5, 1, null, null)))
         .isEqualTo(new Misfit.Listing(rows, listing.first().subList(0, 1)));
     pair.until(() -> pair.ask(new BranchRequests.Await(branch, 0, 0)).misfitRows() == rows);
   }

@@ -1,9 +1,11 @@
 package io.anabranch.protocol;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
@@ -134,11 +136,26 @@ public final class BranchRequests {
    *
    * @param bytes without a merge, the listing ends with the row that takes it to this size
    * @param merge if given, only the rows that would block this change of production
+   * @param seeded by the id of a foreign key, the values that seed rows offer; null if there is
+   *     none
    */
-  public record ListMisfits(DatabaseId branch, int limit, int bytes, @Nullable SchemaChange merge)
+  public record ListMisfits(
+      DatabaseId branch,
+      int limit,
+      int bytes,
+      @Nullable SchemaChange merge,
+      @Nullable Map<Long, Set<Bytes>> seeded)
       implements Request<Misfit.Listing> {
     public ListMisfits(DatabaseId branch, int limit, @Nullable SchemaChange merge) {
-      this(branch, limit, Integer.MAX_VALUE, merge);
+      this(branch, limit, Integer.MAX_VALUE, merge, null);
+    }
+
+    public ListMisfits with(Map<Long, Set<Bytes>> parents) {
+      return new ListMisfits(branch, limit, bytes, merge, parents.isEmpty() ? null : parents);
+    }
+
+    public Set<Bytes> seededUnder(ForeignKey key) {
+      return seeded == null ? Set.of() : seeded.getOrDefault(key.id(), Set.of());
     }
 
     public ListMisfits(DatabaseId branch, int limit) {

@@ -107,7 +107,11 @@ public final class HistoryRequests {
    * @param parents by the id of a foreign key that the switch must prove, the values that seed rows
    *     offer from the swap on. Rows that are there already may want those
    */
-  public record Planting(Set<TableId> riding, List<RowChange> restored, List<RowChange> merged, Map<Long, Set<Bytes>> parents) {
+  public record Planting(
+      Set<TableId> riding,
+      List<RowChange> restored,
+      List<RowChange> merged,
+      Map<Long, Set<Bytes>> parents) {
     public static final Planting NONE = new Planting(Set.of(), List.of(), List.of(), Map.of());
 
     public Set<TableId> restoredTables() {

@@ -1,15 +1,14 @@
 package io.anabranch.branching.branch;
 
-import java.util.Set;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.UnprovenKeys;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
-import io.anabranch.shard.keys.Link;
 import io.anabranch.shard.keys.OrphanScan;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
@@ -18,6 +17,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +38,16 @@ public final class FedOrphans {
   /**
    * Returns a branch's other misfits with the orphans among about so many rows. Each row counts
    * once.
+   *
+   * @param seeded gives the values that seed rows offer, which merge with the key
    */
   public static Misfit.Listing addTo(
-      Misfit.Listing others, Branch branch, StoreReader store, int limit, int mostRows) {
+      Misfit.Listing others,
+      Branch branch,
+      StoreReader store,
+      int limit,
+      Function<ForeignKey, Set<Bytes>> seeded,
+      int mostRows) {
     List<Reference> keys =
         UnprovenKeys.of(branch.schema(), branch.anchor().edits()).stream()
             .filter(key -> branch.base().tables().containsKey(key.child().id()))
@@ -57,7 +65,7 @@ public final class FedOrphans {
           counted.add(inTrees(branch, key.child(), store));
         }
       }
-      var scan = new OrphanScan(key, Set.of());
+      var scan = new OrphanScan(key, seeded.apply(key.key()));
       TableReader children = Objects.requireNonNull(fedRows(branch, key.child(), store));
       TableReader parents = fedRows(branch, key.parent(), store);
       while (scan.hasMore() && scan.rowsRead() < mostRows / keys.size()) {
@@ -68,7 +76,7 @@ public final class FedOrphans {
         count += orphans.size();
         orphans.stream().limit(limit - first.size()).map(scan.link()::misfit).forEach(first::add);
       }
-      counted.add(row -> isOrphan(scan.link(), children.get(row), parents));
+      counted.add(row -> scan.isOrphan(children.get(row), parents));
     }
     return new Misfit.Listing(count, first);
   }
@@ -82,12 +90,7 @@ public final class FedOrphans {
         : _ -> false;
   }
 
-  private static boolean isOrphan(Link link, @Nullable Bytes row, @Nullable TableReader parents) {
-    Bytes value = link.wantedBy(row);
-    return value != null && (parents == null || !link.hasParent(parents, value));
-  }
-
-  /** Returns null for a new table, which a merge brings without its rows. */
+  /** Returns null for a new table, which a merge brings with seed rows alone. */
   private static @Nullable TableReader fedRows(Branch branch, Table table, StoreReader store) {
     BaseTable base = branch.base().tables().get(table.id());
     return base == null ? null : base.reader(table, branch.baseTrees(store));

@@ -7,6 +7,7 @@ import io.anabranch.api.Problem;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.history.BranchSeeds;
 import io.anabranch.catalog.history.Pinnings;
 import io.anabranch.catalog.history.ToolRows;
 import io.anabranch.catalog.state.Branch;
@@ -442,10 +443,65 @@ final class BranchDriver {
     return reports.stream().anyMatch(report -> report.feeding() == Feeding.NEEDS_REBASE);
   }
 
-  void resume() {
-    leader.checkCancelled(task);
+  void resume(CutGuard guard) {
+    if (term.state().findSwitch(task).isEmpty()) {
+      leader.checkCancelled(task);
+      planGivingWay();
+    }
+    if (term.state().findSwitch(task).isPresent()) {
+      new SwitchDriver(leader, guard, task).run(new GivingWay());
+    } else {
+      feed();
+      finish(Branch.Phase.LIVE);
+    }
+  }
+
+  private void feed() {
     shards.askAll(new BranchRequests.Resume(id, nextStep()));
-    finish(Branch.Phase.LIVE);
+  }
+
+  private void planGivingWay() {
+    Branch branch = term.state().branch(id);
+    BranchSeeds seeds = BranchSeeds.of(term.state(), branch);
+    if (seeds.hasMerged()) {
+      Branch.Definition now = branch.definition();
+      var plan =
+          new SwitchPlan(
+              now.version(),
+              SchemaChange.NONE,
+              new SwitchPlan.Anchor(now.baseVersion(), now.edits()));
+      Switch.Seeding seeding = seeds.forRebase(SchemaChange.NONE, true, shards.count());
+      term.update(draft ->
+          draft.put(task, new Switch(draft.nextOrder(), id, plan, List.of()).with(seeding)));
+    }
+  }
+
+  /**
+   * The switch that takes the seed rows which merged during a pause, before the feed brings them.
+   */
+  private final class GivingWay implements SwitchDriver.Owner {
+    @Override
+    public boolean clearToSwap(Supplier<SwitchDriver.Built> build) {
+      return build.get().misfitCount() == 0;
+    }
+
+    @Override
+    public void committed() {
+      feed();
+      shards.witnessEachOther(id);
+    }
+
+    @Override
+    public void swapped(Draft draft, Switch change, SwitchReport report) {
+      Branch branch = draft.state().branch(id);
+      Branch.Definition next =
+          branch
+              .definition()
+              .withSeeds(Objects.requireNonNull(change.seeding()).after())
+              .rebased(Objects.requireNonNull(change.plan().anchor()));
+      draft.put(branch.with(next).with(Branch.Phase.LIVE));
+      draft.end(task.done());
+    }
   }
 
   void setLock(boolean locked) {

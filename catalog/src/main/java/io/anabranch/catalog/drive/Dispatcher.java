@@ -159,7 +159,7 @@ public final class Dispatcher {
         case Task.Create create -> new BranchDriver(leader, cuts, task).create(create, guard);
         case Task.Pause _ -> new BranchDriver(leader, cuts, task).pause();
         case Task.PauseBriefly _ -> new BranchDriver(leader, cuts, task).pauseBriefly();
-        case Task.Resume _ -> new BranchDriver(leader, cuts, task).resume();
+        case Task.Resume _ -> new BranchDriver(leader, cuts, task).resume(guard);
         case Task.SetLock(boolean locked) -> new BranchDriver(leader, cuts, task).setLock(locked);
         case Task.Reset reset -> new SchemaDriver(leader, guard, task).reset(reset.tables());
         case Task.Drop _ -> new BranchDriver(leader, cuts, task).drop();

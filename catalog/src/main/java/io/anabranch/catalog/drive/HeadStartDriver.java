@@ -90,9 +90,11 @@ final class HeadStartDriver {
       draft.put(
           task,
           new Switch(
-              id,
-              DatabaseId.PRODUCTION,
-              queue.beside(id, Keeping.revertible(now, kept)), List.of()).with(SeedCourier.parents(leader, state, merge, diff)));
+                  id,
+                  DatabaseId.PRODUCTION,
+                  queue.beside(id, Keeping.revertible(now, kept)),
+                  List.of())
+              .with(SeedCourier.parents(leader, state, merge, diff)));
       draft.audit(task.user(), "merge.build_ahead", merge.branchName(), "");
     });
   }
@@ -146,7 +148,7 @@ final class HeadStartDriver {
         || !MergeDriver.gives(diff, StoredChanges.visible(built.plan().change()))
         || !Keeping.stored(state, kept.change()).equals(built.plan().change())
         || !Objects.equals(built.seeding(), SeedCourier.parents(leader, state, merge, diff))
- || !Approvals.uncovered(state, merge, diff).isEmpty()
+        || !Approvals.uncovered(state, merge, diff).isEmpty()
         || new ProductionQueue(state)
             .ahead(heir, diff.forProduction())
             .anyMatch(other -> !other.id().equals(task.id()))) {

@@ -116,7 +116,10 @@ final class MergeDriver implements SwitchDriver.Owner {
         long id = draft.nextOrder();
         SwitchPlan own =
             new ProductionQueue(now).beside(id, Keeping.planMerge(draft, mergeId, change, seed));
-        draft.put(task, new Switch(id, DatabaseId.PRODUCTION, own, List.of()).with(SeedCourier.parents(leader, now, merge, diff)));
+        draft.put(
+            task,
+            new Switch(id, DatabaseId.PRODUCTION, own, List.of())
+                .with(SeedCourier.parents(leader, now, merge, diff)));
         planned = true;
       }
     });

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.catalog.state.Switch;
 import io.anabranch.api.Diff;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
@@ -14,6 +13,7 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.catalog.state.Seed;
+import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
@@ -97,9 +97,14 @@ public final class SeedCourier {
   }
 
   /** Returns what the switch of a merge is told of its seed rows. */
-  static Switch.@Nullable Seeding parents(Leader leader, CatalogState state, Merge merge, MergeResult diff) {
+  static Switch.@Nullable Seeding parents(
+      Leader leader, CatalogState state, Merge merge, MergeResult diff) {
     Branch branch = state.branch(merge.branch());
-    return BranchSeeds.of(state, branch).forMerge(diff, HistoryCourier.tablesOf(state, branch, merge.review().historyTables()), leader.production().count());
+    return BranchSeeds.of(state, branch)
+        .forMerge(
+            diff,
+            HistoryCourier.tablesOf(state, branch, merge.review().historyTables()),
+            leader.production().count());
   }
 
   /** Adds the rows for one attempt of a merge, and notes them in the merge. */

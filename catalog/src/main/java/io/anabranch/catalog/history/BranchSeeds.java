@@ -1,10 +1,6 @@
 package io.anabranch.catalog.history;
 
-import io.anabranch.catalog.state.Task;
 import com.google.common.collect.Streams;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
-import java.util.function.Predicate;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.base.Bytes;
@@ -15,6 +11,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Seed;
 import io.anabranch.catalog.state.Switch.Seeding;
+import io.anabranch.catalog.state.Task;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -34,6 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,15 +94,29 @@ public final class BranchSeeds {
     return outside(histories).across(diff.forBranch());
   }
 
-  /** Returns what a merge's switch must know of them, if they are parents under its foreign keys. */
+  /**
+   * Returns what a merge's switch must know of them, if they are parents under its foreign keys.
+   */
   public @Nullable Seeding forMerge(MergeResult diff, Set<String> histories, int shards) {
     if (seeds.all().isEmpty() || !conflicts(diff).isEmpty()) {
       return null;
     }
-    List<Map<Long, Set<Bytes>>> parents = carried(diff, histories).parents(diff.forProduction(), false, shards);
+    List<Map<Long, Set<Bytes>>> parents =
+        carried(diff, histories).parents(diff.forProduction(), false, shards);
     return parents.stream().allMatch(Map::isEmpty)
         ? null
-        : new Seeding(parents.stream().map(values -> new Planting(Set.of(), List.of(), List.of(), values)).toList(), List.of());
+        : new Seeding(
+            parents.stream()
+                .map(values -> new Planting(Set.of(), List.of(), List.of(), values))
+                .toList(),
+            List.of());
+  }
+
+  /** Returns the values that a merge would offer to the branch's foreign keys, by a key's id. */
+  public Map<Long, Set<Bytes>> parents() {
+    return seeds.all().isEmpty()
+        ? Map.of()
+        : unmerged().parents(branch.edits(), false, 1).getFirst();
   }
 
   public Seeds outside(Set<String> histories) {
@@ -177,10 +191,10 @@ public final class BranchSeeds {
    *
    * @param edits all the branch's, with this change
    * @param ddl its statements, and the rows that ride it
- */
+   */
   public @Nullable Seeding forEdit(
       SchemaChange change, SchemaChange edits, Task.RunDdl ddl, int shards) {
- SeedRowRequests.Seeds sent = ddl.seeds();
+    SeedRowRequests.Seeds sent = ddl.seeds();
     if (sent == null && seeds.all().isEmpty()) {
       return null;
     }
@@ -197,7 +211,15 @@ public final class BranchSeeds {
     requireWithinLimits(unmerged);
     requireNoStandIn(ddl.statements(), added, all);
     return new Seeding(
-        Streams.zip(added.byShard(shards).stream(), added.parents(change, true, shards).stream(), (rows, parents) -> new Planting( rows.stream().map(RowChange::table).collect(Collectors.toSet()), List.of(), List.of(), parents))
+        Streams.zip(
+                added.byShard(shards).stream(),
+                added.parents(change, true, shards).stream(),
+                (rows, parents) ->
+                    new Planting(
+                        rows.stream().map(RowChange::table).collect(Collectors.toSet()),
+                        List.of(),
+                        List.of(),
+                        parents))
             .toList(),
         all.all());
   }
@@ -238,8 +260,9 @@ public final class BranchSeeds {
   }
 
   /**
-   * A branch draws far from where other values lie, so a number that equals a stand-in was read from
-   * its row. It would name no row in production, be it in a value of any type or in a statement.
+   * A branch draws far from where other values lie, so a number that equals a stand-in was read
+   * from its row. It would name no row in production, be it in a value of any type or in a
+   * statement.
    */
   private static void requireNoStandIn(List<String> statements, Seeds added, Seeds all) {
     Set<String> standIns = new HashSet<>();

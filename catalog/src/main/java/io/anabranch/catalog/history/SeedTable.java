@@ -1,6 +1,5 @@
 package io.anabranch.catalog.history;
 
-import java.util.Collections;
 import io.anabranch.api.Diff;
 import io.anabranch.base.Bytes;
 import io.anabranch.catalog.state.Seed;
@@ -18,6 +17,7 @@ import io.anabranch.protocol.control.SeedRowRequests;
 import io.anabranch.sql.print.SqlPrinter;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,7 +98,8 @@ final class SeedTable {
   /** Returns whether a column's values will be others in production. */
   static boolean standsIn(Seed seed, Column column) {
     return seed.redrawn().contains(column.id())
-        || (column.generated() != null && !Collections.disjoint(seed.redrawn(), Exprs.columns(column.generated())));
+        || (column.generated() != null
+            && !Collections.disjoint(seed.redrawn(), Exprs.columns(column.generated())));
   }
 
   Stream<String> texts(Seed seed, Column column) {

@@ -1,10 +1,5 @@
 package io.anabranch.catalog.history;
 
-import io.anabranch.model.schema.Reference;
-import io.anabranch.model.schema.Index;
-import io.anabranch.model.row.EntryEncoder;
-import io.anabranch.model.change.UnprovenKeys;
-import java.util.HashSet;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
@@ -15,11 +10,15 @@ import io.anabranch.catalog.state.Seed;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
+import io.anabranch.model.change.UnprovenKeys;
+import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowText;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Hidden;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -28,6 +27,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.HistoryRequests.Cargo;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -172,16 +172,21 @@ public final class Seeds {
    * @param standIns whether those count, as they do on the branch alone
    */
   List<Map<Long, Set<Bytes>>> parents(SchemaChange change, boolean standIns, int shards) {
-    List<Map<Long, Set<Bytes>>> offered = Stream.<Map<Long, Set<Bytes>>>generate(HashMap::new).limit(shards).toList();
+    List<Map<Long, Set<Bytes>>> offered =
+        Stream.<Map<Long, Set<Bytes>>>generate(HashMap::new).limit(shards).toList();
     for (Reference reference : UnprovenKeys.of(schema, change)) {
       List<Column> columns = reference.parentColumns();
-      var encoder = new EntryEncoder(reference.parent().layout(), Index.Part.ascending(columns), null);
+      var encoder =
+          new EntryEncoder(reference.parent().layout(), Index.Part.ascending(columns), null);
       for (Seed seed : only(each -> each.table().equals(reference.parent().id())).all) {
         if (standIns || columns.stream().noneMatch(column -> SeedTable.standsIn(seed, column))) {
           for (Bytes row : seed.rows()) {
             EntryEncoder.Entry value = Objects.requireNonNull(encoder.encode(Bytes.EMPTY, row));
             if (!value.hasNull()) {
-              offered.get(tableOf(seed).shardOf(row, shards)).computeIfAbsent(reference.key().id(), _ -> new HashSet<>()).add(value.bytes());
+              offered
+                  .get(tableOf(seed).shardOf(row, shards))
+                  .computeIfAbsent(reference.key().id(), _ -> new HashSet<>())
+                  .add(value.bytes());
             }
           }
         }

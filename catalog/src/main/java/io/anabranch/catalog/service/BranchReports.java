@@ -16,6 +16,7 @@ import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Refusals;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.drive.StalenessCheck;
+import io.anabranch.catalog.history.BranchSeeds;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
@@ -350,7 +351,9 @@ final class BranchReports {
     List<Misfit.Listing> listings =
         leader
             .branches()
-            .askAll(new BranchRequests.ListMisfits(branch.id(), LISTED_MISFITS, bytes, null));
+            .askAll(
+                new BranchRequests.ListMisfits(branch.id(), LISTED_MISFITS, bytes, null, null)
+                    .with(BranchSeeds.of(term.state(), branch).parents()));
     if (!caller.hasRoom()
         && listings.stream()
             .anyMatch(shard -> shard.first().size() < Math.min(shard.count(), LISTED_MISFITS))) {

@@ -254,16 +254,19 @@ final class Reviewer {
     return change.tables().stream().anyMatch(table -> TableWork.of(table) != TableWork.NONE);
   }
 
-  private static List<Misfit.Listing> misfits(Shards shards, Branch branch, SchemaChange change) {
+  private static List<Misfit.Listing> misfits(
+      CatalogState state, Shards shards, Branch branch, SchemaChange change) {
     return readsRows(change)
-        ? shards.askAll(new BranchRequests.ListMisfits(branch.id(), NAMED_MISFITS, change))
+        ? shards.askAll(
+            new BranchRequests.ListMisfits(branch.id(), NAMED_MISFITS, change)
+                .with(BranchSeeds.of(state, branch).parents()))
         : List.of();
   }
 
   private static Review judged(
       CatalogState state, Branch branch, Review review, Shards shards, SchemaChange change) {
     List<Summary> summaries = shards.askAll(new Summarize(branch.id()));
-    List<Misfit.Listing> misfits = misfits(shards, branch, change);
+    List<Misfit.Listing> misfits = misfits(state, shards, branch, change);
     Map<String, Long> own = Summary.rowsByTable(summaries);
     List<String> lostHistory = new ArrayList<>(branch.definition().historyThatWasReset());
     lostHistory.removeAll(own.keySet());

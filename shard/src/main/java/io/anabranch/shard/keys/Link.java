@@ -56,8 +56,10 @@ public final class Link {
     Table parent = reference.parent();
     this.reference = reference;
     this.childRows = new RowCodec(reference.child().layout());
-    this.ofChild = new EntryEncoder(childRows.layout(), Index.Part.ascending(reference.childColumns()), null);
-    this.ofParent = new EntryEncoder(parent.layout(), Index.Part.ascending(reference.parentColumns()), null);
+    this.ofChild =
+        new EntryEncoder(childRows.layout(), Index.Part.ascending(reference.childColumns()), null);
+    this.ofParent =
+        new EntryEncoder(parent.layout(), Index.Part.ascending(reference.parentColumns()), null);
     this.types =
         reference.childColumns().stream()
             .map(Column::type)
@@ -272,6 +274,4 @@ public final class Link {
     KeyCodec targetCodec = KeyCodec.forIndex(target);
     return value -> targetCodec.encode(places.stream().map(codec.decode(value)::get).toList());
   }
-
-  
 }

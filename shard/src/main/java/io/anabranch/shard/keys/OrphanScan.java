@@ -35,12 +35,19 @@ public final class OrphanScan {
 
   /** Takes the values whose parents are sure to come, though no table shows them yet. */
   public OrphanScan(Reference reference, Set<Bytes> coming) {
- this.link = new Link(reference);
- this.coming = coming;
+    this.link = new Link(reference);
+    this.coming = coming;
   }
 
   public Link link() {
     return link;
+  }
+
+  public boolean isOrphan(@Nullable Bytes child, @Nullable TableReader parents) {
+    Bytes value = link.wantedBy(child);
+    return value != null
+        && !coming.contains(value)
+        && (parents == null || !link.hasParent(parents, value));
   }
 
   public boolean hasMore() {

@@ -1,11 +1,11 @@
 package io.anabranch.shard.switching;
 
-import io.anabranch.model.change.UnprovenKeys;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.UnprovenKeys;
 import io.anabranch.model.row.LockMode;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCodec;
@@ -73,7 +73,8 @@ final class CargoWriter {
     Schema schema = term.database(DatabaseId.PRODUCTION).schema();
     Schema after = change.applyTo(schema);
     // KeyFit checks the keys that the switch must prove, against the tables as they will be.
-    Set<Long> lasting = Sets.difference(keysOf(Reference.allOf(after)), keysOf(UnprovenKeys.of(after, change)));
+    Set<Long> lasting =
+        Sets.difference(keysOf(Reference.allOf(after)), keysOf(UnprovenKeys.of(after, change)));
     for (Table table : schema.tables()) {
       List<Bytes> deleted = cargo.deleted().getOrDefault(table.id(), List.of());
       List<Bytes> inserted =

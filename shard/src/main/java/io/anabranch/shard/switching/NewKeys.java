@@ -1,7 +1,6 @@
 package io.anabranch.shard.switching;
 
 import io.anabranch.base.Bytes;
-import java.util.Map;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.UnprovenKeys;
@@ -19,6 +18,7 @@ import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,7 +34,11 @@ final class NewKeys {
   private final boolean isProduction;
   private final Map<Long, Set<Bytes>> seeded;
 
-  private NewKeys(SchemaChange change, List<Reference> references, boolean isProduction, Map<Long, Set<Bytes>> seeded) {
+  private NewKeys(
+      SchemaChange change,
+      List<Reference> references,
+      boolean isProduction,
+      Map<Long, Set<Bytes>> seeded) {
     this.change = change;
     this.links = references.stream().map(Link::new).toList();
     this.tables =
@@ -43,7 +47,7 @@ final class NewKeys {
             .collect(Collectors.toSet());
     this.translation = new Translation(links.isEmpty() ? SchemaChange.NONE : change);
     this.isProduction = isProduction;
- this.seeded = seeded;
+    this.seeded = seeded;
   }
 
   /**
@@ -56,7 +60,9 @@ final class NewKeys {
         isProduction || Boolean.TRUE.equals(plan.defersBuild())
             ? UnprovenKeys.of(
                 plan.change().applyTo(term.database(database).schema()), plan.change())
-            : List.of(), isProduction, plan.seeds().parents());
+            : List.of(),
+        isProduction,
+        plan.seeds().parents());
   }
 
   NewKeys forAnotherThread() {

@@ -231,6 +231,9 @@ class SeedRowsTest extends MigrationCase {
             "INSERT INTO plans (name) VALUES ('x') RETURNING *",
             "INSERT INTO plans VALUES (nextval('plans_id_seq'), 'x')",
             "INSERT INTO codes VALUES ('x', " + standIn + ")",
+            "INSERT INTO codes VALUES ('plan_' || " + standIn + ")",
+            "UPDATE invoices SET tax = " + standIn,
+            "ALTER TABLE invoices ADD plan int DEFAULT " + standIn,
             "INSERT INTO codes SELECT name FROM plans",
             "INSERT INTO codes VALUES ((SELECT name FROM plans))",
             "INSERT INTO codes VALUES ('x') ON CONFLICT DO NOTHING",
@@ -278,7 +281,7 @@ class SeedRowsTest extends MigrationCase {
   }
 
   @Test
-  void aPausedBranchKeepsItsRowsUntilItsNextRebase() throws Exception {
+  void aPausedBranchKeepsItsRowsUntilItIsResumed() throws Exception {
     cluster.execute(PRODUCTION, PLANS);
     migrate(branch("seed"), "INSERT INTO plans (name) VALUES ('free')");
     cluster.ok("branch", "pause", "seed");
@@ -286,8 +289,41 @@ class SeedRowsTest extends MigrationCase {
     assertThat(cluster.query("seed", "SELECT name FROM plans")).containsExactly("free");
     assertThat(api.diff("seed").changes()).isEmpty();
     cluster.ok("branch", "resume", "seed");
-    rebase("seed");
+    api.waitForBranch("seed");
     assertThat(rows("seed", "plans")).containsExactly("1|free");
+    cluster.ok("branch", "verify", "seed");
+  }
+
+  @Test
+  void productionsRowsMayBeGivenSeedRowsAsParents() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        PLANS,
+        "CREATE TABLE a_users (id int PRIMARY KEY, plan int REFERENCES plans, role text)",
+        "INSERT INTO a_users VALUES (1, NULL, 'admin')");
+    migrate(
+        branch("seed"),
+        "SET anabranch.placement = single",
+        "BEGIN",
+        "CREATE TABLE roles (id serial PRIMARY KEY, name text UNIQUE)",
+        "INSERT INTO roles (name) VALUES ('admin')",
+        "ALTER TABLE a_users ADD FOREIGN KEY (role) REFERENCES roles (name)",
+        "COMMIT",
+        "INSERT INTO plans VALUES (7, 'free')",
+        "UPDATE a_users SET plan = 7 WHERE plan IS NULL");
+    assertThat(api.requestMerge("seed").warnings()).noneMatch(text -> text.contains("misfits"));
+    api.approveMerge("seed", null);
+    cluster.execute(PRODUCTION, "INSERT INTO a_users VALUES (2, NULL, 'unknown')");
+    assertBlocked("seed", "blocked by 1 row");
+    cluster.execute(PRODUCTION, "UPDATE a_users SET role = 'admin' WHERE id = 2");
+    cluster.ok("merge", "apply", "seed");
+    assertThat(rows(PRODUCTION, "a_users")).containsExactly("1|7|admin", "2|7|admin");
+    assertThat(rows(PRODUCTION, "roles")).containsExactly("1|admin");
+
+    revert("seed");
+    assertThat(rows(PRODUCTION, "a_users")).containsExactly("1|null|admin", "2|null|admin");
+    assertThat(rows(PRODUCTION, "plans")).isEmpty();
+    cluster.execute(PRODUCTION, "DROP TABLE a_users");
   }
 
   @ParameterizedTest
