@@ -40,6 +40,23 @@ In production it hid behind a foreign key, whose check staged the cargo after th
 
 **Also wrong:** the check of a new table's foreign keys saw only its own rows, and so missed a parent among the seed rows of an old table.
 
+## Seed rows as parents
+
+The commonest use failed in the first independent test: make a table of plans, seed it, and give every user a plan. The search for orphans runs before any cargo exists, so each user was a misfit for good,
+and the request advised to delete them. On the branch the same failed if it was one transaction, as with Alembic and Django.
+
+| option, weighed by reading | why not |
+| --- | --- |
+| Write the parents into the shadows during the build | An unaltered parent has no shadow, and verification would find rows without a source |
+| Search with the cargo, as the attempt arms | That reads the whole child table inside the attempt |
+| The switch's plan lists the values that seed rows offer to each key that it must prove | chosen |
+
+The search, the check of writes during an attempt and the review count those values as present. That is sound because no swap comes without the cargo, and both are made from the reviewed statements. A build that began during the review
+is taken over only if its list is the same. Stand-ins are never listed. A revert had checked a deleted parent against the children as they were, and now leaves a key that its switch must prove to that proof.
+
+The same test found two more. A stand-in was refused only in an integer column of a seed row, so `UPDATE users SET plan = 2000000001` merged, and named no plan. Now the digits are looked for in every value and statement.
+And a branch that merged while paused showed each serial row twice after `branch resume`. Resuming now takes them first, by a switch of its own: a rebase would have moved the base unasked.
+
 ## Writes beside it
 
 Two shards of three replicas with nodes of 1 GB, on 15 cores that other work kept at a load of about 250. The table has 20,000 rows on one shard, an index and a foreign key. Four clients insert into it, update it on uneven keys, and update the seed rows' parent.

@@ -2,6 +2,7 @@ package io.anabranch.system;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -51,6 +52,10 @@ class StatementsUpgradeTest {
     assertThat(second.file()).doesNotExist();
 
     cluster.ok("restart", "production-1", "branch-1", "production-gateway", "branch-gateway");
+    assertThatThrownBy(() ->
+            cluster.execute("drops", "SET anabranch.migration = on", "INSERT INTO t VALUES (2)"))
+        .as("a seed row, which the last release's catalog could not keep")
+        .hasMessageContaining("upgrade finish");
     cluster.ok("upgrade", "finish");
     await()
         .atMost(Duration.ofMinutes(1))

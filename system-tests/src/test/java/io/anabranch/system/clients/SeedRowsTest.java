@@ -323,7 +323,7 @@ class SeedRowsTest extends MigrationCase {
     revert("seed");
     assertThat(rows(PRODUCTION, "a_users")).containsExactly("1|null|admin", "2|null|admin");
     assertThat(rows(PRODUCTION, "plans")).isEmpty();
-    cluster.execute(PRODUCTION, "DROP TABLE a_users");
+    cluster.execute(PRODUCTION, "DELETE FROM a_users", "DROP TABLE a_users");
   }
 
   @ParameterizedTest
