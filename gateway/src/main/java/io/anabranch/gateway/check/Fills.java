@@ -5,6 +5,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
@@ -18,6 +19,20 @@ import java.util.stream.Stream;
 /** The columns that a change computes from others, which nothing does after its swap. */
 final class Fills {
   private record Fill(Table table, Column column, Set<ColumnId> inputs) {}
+
+  private enum Default {
+    NONE,
+    CONSTANT,
+    VARYING;
+
+    static Default of(Column column) {
+      Expr value = column.defaultValue();
+      if (value == null) {
+        return column.identity() == null ? NONE : VARYING;
+      }
+      return Exprs.volatility(value) == Volatility.IMMUTABLE ? CONSTANT : VARYING;
+    }
+  }
 
   private final List<Fill> all = new ArrayList<>();
 
@@ -56,10 +71,16 @@ final class Fills {
         .filter(fill -> fill.table().id().equals(write.table().id()))
         .filter(fill -> !write.given().contains(fill.column()))
         .flatMap(fill ->
-            write.given().stream()
+            Stream.concat(write.given().stream(), defaulted(write, fill.column()))
                 .filter(given -> fill.inputs().contains(given.id()))
                 .map(given ->
                     "it writes %1$s.%2$s and not %1$s.%3$s, which is filled from it only until the swap"
                         .formatted(fill.table().name(), given.name(), fill.column().name())));
+  }
+
+  /** Returns the columns to which an insert gives defaults that the filled one's cannot follow. */
+  private static Stream<Column> defaulted(Written write, Column filled) {
+    return write.table().columns().stream()
+        .filter(column -> write.inserts() && Default.of(column).compareTo(Default.of(filled)) > 0);
   }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.check.Trial.Written;
+import io.anabranch.gateway.statements.SchemaConstants;
 import io.anabranch.gateway.statements.Shape;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -13,7 +14,6 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
-import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.View;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.control.TrafficRequests.Harm;
@@ -69,7 +69,7 @@ final class Judge {
   Verdict of(Shape shape) {
     Template template = shape.template();
     try {
-      Optional<String> lost = lostSequence(template);
+      Optional<String> lost = lostRelation(template);
       if (lost.isPresent()) {
         return Verdict.breaks(lost.get());
       }
@@ -123,13 +123,12 @@ final class Judge {
     return harms.isEmpty() ? Verdict.UNHARMED : new Verdict(true, harms, stale.isPresent());
   }
 
-  /** A sequence is looked up only when the statement runs. */
-  private Optional<String> lostSequence(Template template) {
-    return template.sequences().stream()
-        .map(written -> Parser.parseRelation(written, "production").name())
+  /** A name in a string is looked up only when the statement runs. */
+  private Optional<String> lostRelation(Template template) {
+    return template.relations().stream()
         .filter(name ->
-            before.find(Sequence.class, name).isPresent()
-                && after.find(Sequence.class, name).isEmpty())
+            SchemaConstants.of(before).relations().contains(name)
+                && !SchemaConstants.of(after).relations().contains(name))
         .findFirst()
         .map("relation \"%s\" does not exist"::formatted);
   }

@@ -54,7 +54,7 @@ public final class StatementCheck {
     List<Found> findings = new ArrayList<>();
     int unplanned = 0;
     int pending = 0;
-    for (Tally tally : statistics.tallies()) {
+    for (Tally tally : busiestFirst()) {
       Duration age = Duration.ofMillis(Math.max(0, now - tally.lastMillis()));
       if (request.within() != null && age.compareTo(request.within()) >= 0) {
         continue;
@@ -86,6 +86,16 @@ public final class StatementCheck {
         statistics.forgotten(),
         unplanned,
         pending);
+  }
+
+  /** If time runs out, it is the rare statements that stay unchecked. */
+  private List<Tally> busiestFirst() {
+    record Ranked(Tally tally, long calls) {}
+    return statistics.tallies().stream()
+        .map(tally -> new Ranked(tally, tally.calls()))
+        .sorted(Comparator.comparingLong(Ranked::calls).reversed())
+        .map(Ranked::tally)
+        .toList();
   }
 
   private Verdict judge(Judge judge, Tally tally) {

@@ -44,6 +44,10 @@ public final class Tally {
     return shape;
   }
 
+  public long calls() {
+    return calls.get();
+  }
+
   public long lastMillis() {
     return lastMillis;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.anabranch.sql.parse.Template;
 import java.util.List;
 import java.util.Set;
+import io.anabranch.sql.parse.Template.SchemaWords;
 import org.junit.jupiter.api.Test;
 
 class TalliesTest {
@@ -26,6 +27,6 @@ class TalliesTest {
   }
 
   private static Shape shape(String sql) {
-    return Shape.of(Template.of(sql, Set.of()), List.of());
+    return Shape.of(Template.of(sql, SchemaWords.NONE), List.of());
   }
 }

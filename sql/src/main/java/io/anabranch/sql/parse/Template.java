@@ -12,10 +12,10 @@ import java.util.Set;
  *     of its type, and a string by a parameter, unless the schema itself has that constant
  * @param parameters what each parameter of {@code plannable} stands for: a client's parameter by
  *     its index, {@link #STRING} or {@link #WORDS}
- * @param sequences the names that it passes to the functions of sequences
+ * @param relations those of the schema that it names in a string, as for {@code nextval}
  */
 public record Template(
-    String shown, String plannable, List<Integer> parameters, List<String> sequences) {
+    String shown, String plannable, List<Integer> parameters, List<String> relations) {
   public static final int STRING = -1;
 
   /** A string that cannot be read as a number, a boolean, a UUID or JSON. */
@@ -25,12 +25,18 @@ public record Template(
   static final int MOST_CHARACTERS = 64 << 10;
 
   /**
-   * Takes the text of a query, a write, a COPY or a DECLARE that has been parsed.
+   * What a template may keep, since the schema has it too.
    *
-   * @param schemaConstants those on which a plan can depend: of indexes, and the labels of enums
+   * @param constants those on which a plan can depend: of indexes, and the labels of enums
+   * @param relations the names of tables, views and sequences
    */
-  public static Template of(String sql, Set<String> schemaConstants) {
-    return new TemplateWriter(sql, schemaConstants).write();
+  public record SchemaWords(Set<String> constants, Set<String> relations) {
+    public static final SchemaWords NONE = new SchemaWords(Set.of(), Set.of());
+  }
+
+  /** Takes the text of a query, a write, a COPY or a DECLARE that has been parsed. */
+  public static Template of(String sql, SchemaWords words) {
+    return new TemplateWriter(sql, words).write();
   }
 
   /** Returns whether any of its words or quoted names is one of these. */

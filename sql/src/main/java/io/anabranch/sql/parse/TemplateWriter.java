@@ -2,7 +2,9 @@ package io.anabranch.sql.parse;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import io.anabranch.base.SqlException;
 import io.anabranch.sql.parse.Token.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one {@link Template}, in one pass over the tokens. */
@@ -42,7 +45,20 @@ final class TemplateWriter {
   private static final Set<String> TYPES_WITH_MODIFIERS =
       Names.words(
           "varchar bpchar char character varying numeric decimal dec float timestamp timestamptz time interval");
-  private static final Set<String> OF_SEQUENCES = Names.words("nextval currval setval");
+  private static final Set<String> OF_RELATIONS =
+      Names.words(
+          """
+          nextval currval setval pg_get_serial_sequence pg_table_size pg_relation_size
+          pg_indexes_size pg_total_relation_size
+          """);
+  private static final Set<String> AFTER_A_POSITION =
+      Names.words(
+          """
+          , ) ; asc desc nulls using having window order limit offset fetch for union except
+          intersect on returning
+          """);
+  private static final int DIGITS_OF_A_POSITION = 4;
+  private static final Splitter ELEMENTS = Splitter.on(',').trimResults();
   private static final Set<String> WORDS_OF_OTHER_TYPES =
       Names.words("nan inf infinity t tr tru true fal fals false y ye yes n no on of off null");
   private static final CharMatcher OF_UUIDS = CharMatcher.anyOf("0123456789abcdefABCDEF-");
@@ -79,12 +95,16 @@ final class TemplateWriter {
 
   /** What lies within one pair of brackets, or outside all. */
   private static final class Level {
+    /** What stands before the opening bracket, such as a function's name. */
+    final Token owner;
+
     Clause clause;
     int itemStart;
     @Nullable Set<String> forms;
     boolean shortened;
 
-    Level(Clause clause, int itemStart) {
+    Level(Token owner, Clause clause, int itemStart) {
+      this.owner = owner;
       this.clause = clause;
       this.itemStart = itemStart;
     }
@@ -92,19 +112,21 @@ final class TemplateWriter {
 
   private final String sql;
   private final Set<String> constants;
+  private final Set<String> ofSchema;
   private final Lexer lexer;
   private final List<Piece> pieces = new ArrayList<>();
   private final Deque<Level> outer = new ArrayDeque<>();
-  private final List<String> sequences = new ArrayList<>();
-  private Level level = new Level(Clause.PLAIN, 0);
+  private final Set<String> relations = new TreeSet<>();
+  private Level level = new Level(NONE, Clause.PLAIN, 0);
   private Token third = NONE;
   private Token second = NONE;
   private Token last = NONE;
   private boolean groups;
 
-  TemplateWriter(String sql, Set<String> constants) {
+  TemplateWriter(String sql, Template.SchemaWords words) {
     this.sql = sql;
-    this.constants = constants;
+    this.constants = words.constants();
+    this.ofSchema = words.relations();
     this.lexer = new Lexer(sql);
   }
 
@@ -113,7 +135,7 @@ final class TemplateWriter {
     Names.words("select from set limit offset fetch for returning window union except intersect do")
         .forEach(word -> clauses.put(word, Clause.PLAIN));
     Names.words("where on having").forEach(word -> clauses.put(word, Clause.CONDITION));
-    return clauses.put("values", Clause.LIST).put("by", Clause.POSITIONS).buildOrThrow();
+    return clauses.put("values", Clause.LIST).buildOrThrow();
   }
 
   Template write() {
@@ -146,7 +168,7 @@ final class TemplateWriter {
     switch (token.kind()) {
       case PARAMETER ->
           pieces.add(new Piece(spaced, null, null, Integer.parseInt(token.value()) - 1, null));
-      case STRING -> string(token, spaced);
+      case STRING -> string(token, next, spaced);
       case NUMBER -> number(token, next, spaced);
       case WORD -> word(token, spaced);
       case PUNCTUATION -> punctuation(token, spaced);
@@ -161,7 +183,10 @@ final class TemplateWriter {
         return;
       }
       groups |= token.is("group") || token.is("distinct");
-      Clause starts = CLAUSES.get(token.value());
+      Clause starts =
+          token.is("by") && (last.is("order") || last.is("group"))
+              ? Clause.POSITIONS
+              : CLAUSES.get(token.value());
       if (starts != null) {
         endList();
         level.clause = starts;
@@ -174,7 +199,7 @@ final class TemplateWriter {
   private void punctuation(Token token, boolean spaced) {
     if (token.is("(") || token.is("[")) {
       outer.push(level);
-      level = new Level(within(), pieces.size() + 1);
+      level = new Level(last, within(), pieces.size() + 1);
     } else if ((token.is(")") || token.is("]")) && !outer.isEmpty()) {
       endList();
       level = outer.pop();
@@ -228,8 +253,8 @@ final class TemplateWriter {
     if (level.clause == Clause.MODIFIERS
         || (level.clause == Clause.POSITIONS
             && (last.is("by") || last.is(",") || last.is("("))
-            && next.kind() != Kind.OPERATOR
-            && !next.is("::"))) {
+            && token.value().length() <= DIGITS_OF_A_POSITION
+            && (next.kind() == Kind.END || AFTER_A_POSITION.stream().anyMatch(next::is)))) {
       keep(token, spaced);
     } else if (constants.contains(token.value())) {
       constant(spaced, token.value());
@@ -253,19 +278,14 @@ final class TemplateWriter {
     return Long.toString(number);
   }
 
-  private void string(Token token, boolean spaced) {
+  private void string(Token token, Token next, boolean spaced) {
     String value = token.value();
-    boolean argument = last.is("(") && second.kind() == Kind.WORD;
-    String typed = last.kind() == Kind.WORD && !third.is("at") ? literalOf(last.value()) : null;
-    if (argument && OF_SEQUENCES.contains(second.value())) {
-      sequences.add(value);
-      constant(spaced, textOf(token));
-    } else if (level.clause == Clause.OPTIONS
-        || (argument && second.is("extract"))
-        || constants.contains(value)) {
-      constant(spaced, textOf(token));
-    } else if (typed != null) {
-      constant(spaced, typed);
+    if (namesRelation(next)) {
+      noteRelation(value);
+    }
+    String planned = constants.contains(value) ? textOf(token) : standIn(token);
+    if (planned != null) {
+      constant(spaced, planned);
     } else {
       pieces.add(
           new Piece(
@@ -275,6 +295,59 @@ final class TemplateWriter {
               isWords(value) ? Template.WORDS : Template.STRING,
               value.length() > Names.MAX_BYTES ? null : second.value() + last.value() + value));
     }
+  }
+
+  private boolean namesRelation(Token next) {
+    if (last.is("(") && second.kind() == Kind.WORD && OF_RELATIONS.contains(second.value())) {
+      return true;
+    }
+    String type = "regclass";
+    return (next.is("::") || next.is("as"))
+        && sql.regionMatches(true, startAfter(next), type, 0, type.length());
+  }
+
+  private int startAfter(Token token) {
+    return CharMatcher.whitespace().negate().indexIn(sql, token.end());
+  }
+
+  private void noteRelation(String written) {
+    try {
+      String name = Parser.parseRelation(written, "production").name();
+      if (ofSchema.contains(name)) {
+        relations.add(name);
+      }
+    } catch (SqlException _) {
+      // No row reached the call, or it would have failed.
+    }
+  }
+
+  /** Returns what to plan a string as, unless a parameter will do. */
+  private @Nullable String standIn(Token token) {
+    if (level.clause == Clause.OPTIONS) {
+      return last.is("null") || (last.is("as") && second.is("null")) ? "''" : textOf(token);
+    } else if (level.owner.is("extract") && last.is("(")) {
+      return "'epoch'";
+    } else if (level.owner.is("string_agg") && last.is(",")) {
+      return "','";
+    } else if (last.kind() == Kind.WORD && !third.is("at") && literalOf(last.value()) != null) {
+      return literalOf(last.value());
+    }
+    return arrayOfConstants(token.value());
+  }
+
+  /** An array of labels is planned with them, each once and in order. */
+  private @Nullable String arrayOfConstants(String value) {
+    if (!value.startsWith("{") || !value.endsWith("}")) {
+      return null;
+    }
+    var elements = new TreeSet<String>();
+    for (String element : ELEMENTS.split(value.substring(1, value.length() - 1))) {
+      if (!constants.contains(CharMatcher.is('"').trimFrom(element))) {
+        return null;
+      }
+      elements.add(element);
+    }
+    return "'{" + String.join(",", elements).replace("'", "''") + "}'";
   }
 
   private static @Nullable String literalOf(String type) {
@@ -356,6 +429,6 @@ final class TemplateWriter {
             shown.toString(),
             plannable.toString(),
             List.copyOf(parameters),
-            List.copyOf(sequences));
+            List.copyOf(relations));
   }
 }

@@ -160,11 +160,11 @@ class RandomFindingsTest {
               + indexesOf(app, use.sql().replace(" WHERE k = 1 AND ", " WHERE "), use);
       boolean stale = false;
       for (Fill fill : merged ? table.fills() : List.<Fill>of()) {
-        // An INSERT that gives neither column, and a write that gives the filled one, is the
-        // application's choice.
+        // A write that gives the filled column is the application's choice. So is an INSERT that
+        // gives neither, unless only the input has a default.
         boolean chosen =
             use.written().contains(fill.column())
-                || (use.sql().startsWith("INSERT") && !use.written().contains(fill.input()));
+                || (use.sql().startsWith("INSERT") && !use.written().contains(fill.input()) && !fill.onlyInputHasDefault());
         stale |= !chosen && anyRow(app, table, fill.column() + " IS DISTINCT FROM " + fill.value());
       }
       return new Seen(

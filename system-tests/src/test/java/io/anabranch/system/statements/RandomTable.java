@@ -17,7 +17,11 @@ final class RandomTable {
   record Use(String mark, String sql, List<Object> values, Set<String> written) {}
 
   /** A column that the migration computes from another. */
-  record Fill(String column, String input, String value) {}
+  record Fill(String column, String input, String value) {
+    boolean onlyInputHasDefault() {
+      return column.equals("c") && (input.equals("b") || input.equals("w"));
+    }
+  }
 
   private static final List<String> NUMBERS = List.of("a", "b", "c", "u");
   private static final List<String> TEXTS = List.of("s", "w");
