@@ -41,7 +41,7 @@ A rough hash of the text would spare both, but would take `ORDER BY 1` for `ORDE
 ## Where it is planned
 
 On the gateways. The catalog sends the schema and the change, so a gateway whose schema is behind needs no shard. Only statements that name a changed object, or any view, are planned. Verdicts are kept by the hash of the question, so the swap's check plans only what is new since the review.
-A gateway answers after 300 ms with what it has, and is asked again. Thus a busy one is never taken for a silent one, and a silent one costs 1 s. The check is one round trip before each attempt, outside the turn of swaps, with no shard armed.
+A gateway answers after 300 ms with what it has, and is asked again. Thus a busy one is never taken for a silent one, and a silent one costs a review 1 s and a swap 3 s. The check is one round trip before each attempt, outside the turn of swaps, with no shard armed.
 Its message has the whole schema. That is the cost to remove if thousands of tables meet dozens of gateways.
 
 Findings are never stored in the catalog. So they cannot change a revision, and a new leader has nothing to recover. Gateways report ages, so no two clocks are compared.
@@ -53,6 +53,11 @@ Findings are never stored in the catalog. So they cannot change a revision, and 
 - At first a literal `NULL`, or a word for a column that becomes a number, held the swap like any other breakage. But `UPDATE t SET code = '0' WHERE code = 'none'` is how a misfit is mended, and each such repair would have held its merge for a minute.
   Those statements are listed, and the misfits that they write do the holding. A conversion that is more than a cast makes no misfits, so there the statement holds.
 - The first rule for `slower` compared scores. Once a shard could choose among several indexes, the loss of any of them mattered, so it now compares the columns by which each way confines its rows.
+- One unanswered question made a gateway silent, also at the swap. A gateway that was stopped for 2.2 s let a fill through, and 885 rows were stale 3 s later. One planning may take 2 s by itself. The swap now asks three times, and also names a gateway that has not come to the end of its statements.
+- Statements were planned in the order of a hash table. With 21,000 of them a cold check took 4 s, so a review could leave out the busiest. They are now planned by their number of calls.
+- An `INSERT` that gave neither column counted as the application's choice. But hardly any gives `created_at` or a serial, and a column that was filled from one stayed NULL in every new row, unreported.
+- Any number after `BY` or a comma passed for an output's position, and was shown: `ORDER BY 4111 IN (a, b)`, or all that follows a column named `by`. The file also kept a `COPY`'s `NULL` string, and any argument of `nextval`.
+- Missed or unchecked, in 115 statements that were run before and after a merge: `string_agg`, whose separator cannot be a parameter, labels in an array's text, and a table's name in `regclass` or `pg_get_serial_sequence`.
 - The first count took a cursor's first `Execute` for a continuation, since such a portal can start at `Bind`.
 - Allowing breakage by cancelling and requesting again would throw away hours of building. A parked merge goes back to `requested` with its shadows instead.
 

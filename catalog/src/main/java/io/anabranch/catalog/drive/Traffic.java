@@ -1,6 +1,8 @@
 package io.anabranch.catalog.drive;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.anabranch.api.Statements;
 import io.anabranch.api.Statements.Finding;
 import io.anabranch.api.Waiver;
@@ -44,18 +46,27 @@ public final class Traffic {
    * Whether a merge may swap.
    *
    * @param hold null if it may
-   * @param silent the gateways that were not heard
+   * @param silent the gateways that were not heard, or not to the end
    */
   record Clearance(@Nullable Failure hold, List<String> silent) {
     static final Clearance FREE = new Clearance(null, List.of());
   }
 
+  /**
+   * When to stop asking a gateway.
+   *
+   * @param planning for one that has many statements to plan, and answers meanwhile
+   * @param silences how many questions it may leave unanswered
+   */
+  private record Patience(Duration planning, int silences) {}
+
   private static final Duration LIVE = Duration.ofMinutes(1);
 
-  /** For gateways that have many statements to plan, and answer meanwhile. */
-  private static final Duration PATIENCE_OF_A_REVIEW = Duration.ofSeconds(3);
+  private static final Patience PATIENCE_OF_A_REVIEW = new Patience(Duration.ofSeconds(3), 1);
 
-  private static final Duration PATIENCE_OF_A_SWAP = Duration.ofSeconds(30);
+  /** A pause of a gateway, or one long planning, must not let a breaking swap through. */
+  private static final Patience PATIENCE_OF_A_SWAP = new Patience(Duration.ofSeconds(30), 3);
+
   private static final int MOST_LISTED = 100;
   private static final int MOST_NAMED = 5;
   private static final int LONGEST_NAMED = 400;
@@ -70,26 +81,35 @@ public final class Traffic {
 
   /** Returns the findings of a merge's change. Without a request, no statement is live. */
   public Statements ofMerge(Schema production, SchemaChange change, @Nullable Merge open) {
-    return survey(
-        new Check(production, change, false, null), liveWithin(open), PATIENCE_OF_A_REVIEW);
+    return survey(new Check(production, change, false, null), liveWithin(open));
   }
 
   public Statements ofRevert(Schema production, SchemaChange change) {
-    return survey(new Check(production, change, true, null), Duration.ZERO, PATIENCE_OF_A_REVIEW);
+    return survey(new Check(production, change, true, null), Duration.ZERO);
   }
 
   /** Looks at the live statements, just before an attempt to swap. */
   Clearance atSwap(Schema production, SchemaChange change, Merge merge) {
-    if (merge.review().waived().contains(Waiver.ALLOW_BREAKING)) {
+    if (merge.review().waived().contains(Waiver.ALLOW_BREAKING)
+        || change.isEmpty()
+        || !VersionGate.allows(TrafficRequests.VERSION)) {
       return Clearance.FREE;
     }
     Duration within = liveWithin(merge);
-    Statements found =
-        survey(new Check(production, change, false, within), within, PATIENCE_OF_A_SWAP);
-    List<Finding> live = found.findings().stream().filter(Finding::live).toList();
+    Map<NodeId, Optional<Checked>> answers =
+        gather(new Check(production, change, false, within), PATIENCE_OF_A_SWAP);
+    List<Finding> live =
+        findings(answers, within, scheduler.epochMillis()).stream().filter(Finding::live).toList();
     return new Clearance(
         live.isEmpty() ? null : refusal(merge.branchName(), live),
-        found.coverage() == null ? List.of() : found.coverage().silent());
+        answers.entrySet().stream()
+            .filter(answer -> !isComplete(answer.getValue()))
+            .map(answer -> answer.getKey().name())
+            .toList());
+  }
+
+  private static boolean isComplete(Optional<Checked> answer) {
+    return answer.filter(each -> each.pending() == 0).isPresent();
   }
 
   /** Gateways say how long ago a statement ran, so their clocks need not agree with this one. */
@@ -129,7 +149,7 @@ public final class Traffic {
                     : ""));
   }
 
-  private Statements survey(Check request, Duration liveWithin, Duration patience) {
+  private Statements survey(Check request, Duration liveWithin) {
     if (request.change().isEmpty()) {
       return Statements.NONE;
     }
@@ -147,23 +167,33 @@ public final class Traffic {
               0,
               "Production's statements are not checked until: anabranch upgrade finish"));
     }
-    long end = scheduler.nanos() + patience.toNanos();
-    Map<NodeId, Optional<Checked>> answers = new LinkedHashMap<>(gateways.ask(_ -> true, request));
-    Predicate<NodeId> busy =
-        gateway ->
-            answers
-                .getOrDefault(gateway, Optional.empty())
-                .filter(each -> each.pending() > 0)
-                .isPresent();
-    while (answers.keySet().stream().anyMatch(busy) && scheduler.nanos() - end < 0) {
-      gateways
-          .ask(busy, request)
-          .forEach((gateway, answer) -> answer.ifPresent(_ -> answers.put(gateway, answer)));
-    }
+    Map<NodeId, Optional<Checked>> answers = gather(request, PATIENCE_OF_A_REVIEW);
     List<Finding> findings = findings(answers, liveWithin, now);
     int listed = Math.min(findings.size(), MOST_LISTED);
     return new Statements(
         findings.subList(0, listed), coverage(answers, now, findings.size() - listed));
+  }
+
+  /** Returns each gateway's latest answer. */
+  private Map<NodeId, Optional<Checked>> gather(Check request, Patience patience) {
+    long end = scheduler.nanos() + patience.planning().toNanos();
+    Map<NodeId, Optional<Checked>> answers = new LinkedHashMap<>();
+    Multiset<NodeId> silences = HashMultiset.create();
+    Predicate<NodeId> unfinished =
+        gateway ->
+            silences.count(gateway) < patience.silences()
+                && !isComplete(answers.getOrDefault(gateway, Optional.empty()));
+    Map<NodeId, Optional<Checked>> latest;
+    do {
+      latest = gateways.ask(unfinished, request);
+      latest.forEach((gateway, answer) -> {
+        if (answer.isEmpty()) {
+          silences.add(gateway);
+        }
+        answers.merge(gateway, answer, (earlier, _) -> answer.or(() -> earlier));
+      });
+    } while (latest.keySet().stream().anyMatch(unfinished) && scheduler.nanos() - end < 0);
+    return answers;
   }
 
   /** Sums each finding over users and gateways, and puts the worst first. */

@@ -27,7 +27,9 @@ class StatementCheckTest {
         dollars int DEFAULT 5, note text, state state, past state[])
       """;
 
-  @AutoClose("shutDown") private final SystemScheduler scheduler = new SystemScheduler();
+  @AutoClose("shutDown")
+  private final SystemScheduler scheduler = new SystemScheduler();
+
   private final StatementStatistics statistics = new StatementStatistics(scheduler, null);
   private final StatementCheck check = new StatementCheck(statistics, scheduler, 2);
   private final EditContext context =

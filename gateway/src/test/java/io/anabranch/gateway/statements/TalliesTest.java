@@ -3,9 +3,8 @@ package io.anabranch.gateway.statements;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.sql.parse.Template;
-import java.util.List;
-import java.util.Set;
 import io.anabranch.sql.parse.Template.SchemaWords;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TalliesTest {

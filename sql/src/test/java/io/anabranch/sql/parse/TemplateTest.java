@@ -2,8 +2,8 @@ package io.anabranch.sql.parse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
 import io.anabranch.sql.parse.Template.SchemaWords;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,7 +47,9 @@ class TemplateTest {
   @Test
   void plansWithTheConstantsOfTheSchemaAndDoesNotShowThem() {
     Template template =
-        Template.of("SELECT 1 FROM t WHERE a = 'open' AND b = 2 AND c = 9", new SchemaWords(Set.of("open", "2"), Set.of( )));
+        Template.of(
+            "SELECT 1 FROM t WHERE a = 'open' AND b = 2 AND c = 9",
+            new SchemaWords(Set.of("open", "2"), Set.of()));
     assertThat(template.shown()).isEqualTo("SELECT $1 FROM t WHERE a = $2 AND b = $3 AND c = $4");
     assertThat(template.plannable())
         .isEqualTo("SELECT 3 FROM t WHERE a = 'open' AND b = 2 AND c = 3");

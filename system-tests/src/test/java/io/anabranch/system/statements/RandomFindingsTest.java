@@ -164,7 +164,9 @@ class RandomFindingsTest {
         // gives neither, unless only the input has a default.
         boolean chosen =
             use.written().contains(fill.column())
-                || (use.sql().startsWith("INSERT") && !use.written().contains(fill.input()) && !fill.onlyInputHasDefault());
+                || (use.sql().startsWith("INSERT")
+                    && !use.written().contains(fill.input())
+                    && !fill.onlyInputHasDefault());
         stale |= !chosen && anyRow(app, table, fill.column() + " IS DISTINCT FROM " + fill.value());
       }
       return new Seen(
