@@ -29,3 +29,13 @@ Files still come first where a peer has them all, since they cost the leader one
 
 - After a snapshot a replica still counted as stalled until its next command. The new wait for every replica in `TwoLendersSimulationTest` never ended.
 - The new timing let `branch verify` meet a lost first copy, and it failed at once, where statements wait. It now waits too.
+
+## Measured
+
+One run of `scripts/first-copy --links 5 5 --warm-up 5 --then alter settle verify`, on a very busy machine: one shard of 16 million rows (943 MB), and 312 writes/s. The old code was not timed beside it.
+
+- Production sent 602 and 610 MB to the leader, and nothing to a follower.
+- The first follower took a snapshot of 963 MB in 12.7 s, beside the leader's alter, and then built for itself. The second took 1,071 MB in 7.0 s, with the built index in it.
+- Both were whole 20 s after the leader. Everything was settled 39 s after it, and `branch verify` found every row equal.
+
+What this gains at full size, with three shards on a machine of two cores, is not known. The leader now sends two copies there, behind its builds.
