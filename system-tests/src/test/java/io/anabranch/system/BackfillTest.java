@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Problem;
@@ -219,11 +220,12 @@ class BackfillTest {
   }
 
   /** Merges while a backfill waits at the 150th of 200 rows. */
-  private void assertEndAfterMerge(String table, String row, String ddl, int exitCode)
-      throws Exception {
+  private void assertEndAfterMerge(
+      String table, String row, String ddl, int exitCode, String... options) throws Exception {
     cluster.ok("branch", "create", table);
     cluster.execute(table, ddl);
-    cluster.ok("merge", "request", table);
+    cluster.ok(
+        ObjectArrays.concat(new String[] {"merge", "request", table}, options, String.class));
     cluster.ok("merge", "approve", table);
     Process backfill;
     try (Connection holder = cluster.connect(PRODUCTION);
@@ -281,7 +283,7 @@ class BackfillTest {
         "CREATE TYPE " + table + "_kind AS ENUM ('old')",
         "CREATE TABLE %1$s (k %1$s_kind, id int, n int, PRIMARY KEY (k, id))".formatted(table),
         "INSERT INTO " + table + " SELECT 'old', g, 0 FROM generate_series(1, 200) g");
-    assertEndAfterMerge(table, "k = 'old' AND id = 150", ddl, exitCode);
+    assertEndAfterMerge(table, "k = 'old' AND id = 150", ddl, exitCode, "--allow-breaking");
   }
 
   @ParameterizedTest
