@@ -68,11 +68,14 @@ Two shards of three replicas with nodes of 1 GB, on 15 cores that other work kep
 | 10,000 | 46 ms | 210 ms | 148 ms |
 | 10,000 again | 30 ms | 105 ms | 167 ms |
 
-The rows are still prepared in one log entry and applied in one, so the wait should grow with their index entries. The limit of 60,000 rows and entries is three times this run's, and was not measured.
+The rows are still prepared in one log entry and applied in one, so the wait should grow with their index entries. The limit of 60,000 rows and entries is three times this run's.
+It was tried later, with 9,980 rows under five indexes on one shard of three replicas, three writers, and a load of about 200 from other work. In two cycles the slowest write took 280 and 122 ms during the merge, and 358 and 246 ms during the revert.
+So the limit leaves no slack under the 300 ms there. It has not been measured on a quiet machine.
 
 ## What is left
 
 - `ON CONFLICT`, and seed rows in a table that the same merge alters. The second needs the cargo's keys checked against the shadows.
 - Django and Rails ask for the id of every new row, so in a table of production's they must give it.
+- The catalog does not check its seed rows against each other or a later constraint. The branch does, unless a test has deleted one, and the swap always does.
 - A merge names one contradicting row at a time, and only when it tries to swap.
 - A live branch is fed the seed rows of a migration that its history does not list until a rebase. If its tool runs that migration too, the history's rule refuses the merge.
