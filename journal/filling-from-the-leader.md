@@ -29,6 +29,7 @@ Files still come first where a peer has them all, since they cost the leader one
 
 - After a snapshot a replica still counted as stalled until its next command. The new wait for every replica in `TwoLendersSimulationTest` never ended.
 - The new timing let `branch verify` meet a lost first copy, and it failed at once, where statements wait. It now waits too.
+- Two of five replays of one seed differed. RocksDB numbers the files of a flush of several families at random, a snapshot came in the order of its names, and the budget times each file by its size. The largest now comes first, and eight replays of eight agreed.
 
 ## Measured
 

@@ -1,6 +1,7 @@
 package io.anabranch.net.files;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 
 /** Hears how a fetch goes, from several threads at once. */
@@ -9,9 +10,14 @@ public interface FetchListener {
   /** Hears the bytes held so far. */
   void holds(long bytes);
 
-  /** Returns a manifest's files in the order in which they are to come. */
+  /**
+   * Returns a manifest's files in the order in which they are to come. RocksDB numbers the files of
+   * one flush at random, so a simulation could not repeat a copy that went by name.
+   */
   default List<FileManifest.Entry> inOrder(FileManifest manifest) {
-    return manifest.files();
+    return manifest.files().stream()
+        .sorted(Comparator.comparingLong(FileManifest.Entry::bytes).reversed())
+        .toList();
   }
 
   /**
