@@ -15,6 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What branches store when they rewrite a table, and what a merge then costs them. */
 @ExtendWith(NewestVersion.class)
@@ -96,6 +98,21 @@ final class ComputedBranchesTest {
     pair.put(PRODUCTION, "3,1,30");
     pair.await(id);
     assertThat(pair.misfits(id)).containsExactly("3 23505");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", ADD g int GENERATED ALWAYS AS (k / 2) STORED"})
+  void aConstraintThatProductionDropsIsGuardedBesideRowsThatAreSetAside(String copy) {
+    pair.alterProduction("ALTER TABLE t ALTER a SET NOT NULL");
+    DatabaseId id = branch("ALTER TABLE t ALTER a TYPE smallint");
+    pair.put(PRODUCTION, "3,70000,z");
+    pair.alterProduction("ALTER TABLE t ALTER a DROP NOT NULL" + copy);
+    String half = copy.isEmpty() ? "" : ",1";
+
+    pair.put(PRODUCTION, "3,30,z" + half, "2,null,y" + half);
+    pair.await(id);
+    assertThat(pair.misfits(id)).containsExactly("2 23502");
+    assertThat(pair.warns(id)).isTrue();
   }
 
   @Test
