@@ -107,6 +107,8 @@ record Tables(String prefix, int accounts, boolean large, boolean bulk) {
             ? key("entries", to.rekeyed() ? "write_id, amount, account" : "account, write_id")
             : "";
     String width = next % 2 == 0 ? "integer" : "bigint";
+    // A branch copies a table to divide a numeric, so the faults meet copied and computed rows.
+    String entryBasis = next % 2 == 0 ? "amount" : "amount / 1.0";
     String check = "@accounts_" + next;
     String exchange =
         Stream.of(
@@ -127,7 +129,7 @@ record Tables(String prefix, int accounts, boolean large, boolean bulk) {
                     rewrite + accountsKey),
             renames ? exchange : "",
             "ALTER TABLE @entries DROP CONSTRAINT @entries_%d, DROP COLUMN stamp, ADD COLUMN %s, ADD CONSTRAINT @entries_%d CHECK (write_id > -%d)%s"
-                .formatted(old, stamp("amount", next), next, next, entriesKey),
+                .formatted(old, stamp(entryBasis, next), next, next, entriesKey),
             "CREATE UNIQUE INDEX IF NOT EXISTS @by_amount_%d ON @accounts (amount, %s, account)"
                 .formatted(next, next % 2 == 0 ? "version" : "balance"),
             "DROP INDEX IF EXISTS @by_amount_%d".formatted(old),
