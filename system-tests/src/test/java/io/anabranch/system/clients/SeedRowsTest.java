@@ -326,6 +326,33 @@ class SeedRowsTest extends MigrationCase {
     cluster.execute(PRODUCTION, "DELETE FROM a_users", "DROP TABLE a_users");
   }
 
+  @Test
+  void aRevertThatMustProveAKeyLeavesNoOrphan() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "SET anabranch.placement = single",
+        "CREATE TABLE rates (rate numeric PRIMARY KEY)",
+        "CREATE TABLE a_loans (id int PRIMARY KEY, rate numeric REFERENCES rates)",
+        "INSERT INTO a_loans VALUES (1, NULL)");
+    migrate(
+        branch("seed"),
+        "INSERT INTO rates VALUES (1.50)",
+        "UPDATE a_loans SET rate = 1.5 WHERE rate IS NULL");
+    merge("seed");
+    cluster.execute(PRODUCTION, "INSERT INTO a_loans VALUES (2, 1.500)");
+
+    assertThat(cluster.run("merge", "revert", "seed", "--fill", "rate = 1.500").toString())
+        .contains("commits with the swap", "is still referenced");
+    assertThat(rows(PRODUCTION, "rates")).containsExactly("1.50");
+    assertThat(rows(PRODUCTION, "a_loans")).containsExactly("1|1.5", "2|1.500");
+
+    cluster.execute(PRODUCTION, "DELETE FROM a_loans WHERE id = 2");
+    revert("seed");
+    assertThat(rows(PRODUCTION, "rates")).isEmpty();
+    assertThat(rows(PRODUCTION, "a_loans")).containsExactly("1|null");
+    cluster.execute(PRODUCTION, "DELETE FROM a_loans", "DROP TABLE a_loans");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"sharded", "single"})
   void aMergeCarriesTenThousandRows(String placement) throws Exception {
