@@ -96,9 +96,12 @@ public final class SeedCourier {
     }
   }
 
-  /** Returns what the switch of a merge is told of its seed rows. */
+  /** Returns what the switch of a merge is told of its seed rows, if its cargo has any. */
   static Switch.@Nullable Seeding parents(
       Leader leader, CatalogState state, Merge merge, MergeResult diff) {
+    if (merge.review().script().seeds().isEmpty()) {
+      return null;
+    }
     Branch branch = state.branch(merge.branch());
     return BranchSeeds.of(state, branch)
         .forMerge(
