@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -46,8 +47,21 @@ class RollingUpgradeTest {
   void noNodeFailedToReadAnother() throws IOException {
     assertThat(cluster.nodes()).allMatch(NodeStatus::up);
     for (Path log : Folders.list(cluster.folder().resolve("logs"))) {
-      assertThat(Files.readAllLines(log)).as("%s", log).noneMatch(line -> line.contains(" ERROR "));
+      assertThat(errorsIn(log)).as("%s", log).isEmpty();
     }
+  }
+
+  /** Release 0.5.0 logs an error if it accepts a connection just as its threads stop. */
+  private static List<String> errorsIn(Path log) throws IOException {
+    List<String> errors = new ArrayList<>();
+    boolean stopping = false;
+    for (String line : Files.readAllLines(log)) {
+      stopping = line.endsWith("Node - Stopping") || (stopping && !line.contains("Node - St"));
+      if (line.contains(" ERROR ") && !(stopping && line.contains(" ERROR rejectedExecution "))) {
+        errors.add(line);
+      }
+    }
+    return errors;
   }
 
   @Test

@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -49,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  * Bulk connections have threads of their own, so a large frame never holds up a small one.
  */
 public final class TcpTransport extends ServingTransport implements AutoCloseable {
+  private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private final Endpoint endpoint;
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private volatile @Nullable Worker worker;
@@ -169,6 +171,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
       throw new IOException(
           "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
     }
+    listeners.add(bound.channel());
   }
 
   /**
@@ -254,6 +257,10 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
 
   @Override
   public void close() {
+    // A connection that was accepted later could be given to a thread that has ended.
+    listeners.stream()
+        .filter(Channel::isOpen)
+        .forEach(listener -> listener.close().awaitUninterruptibly());
     Stream.of(endpoint.promptThreads(), endpoint.bulkThreads())
         .map(threads -> threads.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
