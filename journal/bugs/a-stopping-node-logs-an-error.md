@@ -6,4 +6,4 @@
 
 **Fix.** The listener is closed first. No test forces the moment.
 
-The test runs the real 0.5.0, which keeps the race. So it now passes over that one message between a node's `Stopping` and `Stopped`, and still fails at any other error.
+The test runs the real 0.5.0, which keeps the race. So it now passes over that one message while a node of 0.5.0 stops, and still fails at any other error. A node's first line now names its release, which tells the two apart.

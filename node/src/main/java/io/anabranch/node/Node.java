@@ -9,6 +9,7 @@ import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Carriers;
 import io.anabranch.base.Loop;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.base.version.Release;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
@@ -103,7 +104,12 @@ public final class Node implements java.io.Closeable {
   }
 
   private Transport assemble(ClusterConfig cluster, List<Integer> lossAccepted) throws IOException {
-    LOG.info("Starting {}, a {}, in {}", config.id(), Placement.kindOf(config), config.dataDir());
+    LOG.info(
+        "Starting {}, a {} of release {}, in {}",
+        config.id(),
+        Placement.kindOf(config),
+        Release.NAME,
+        config.dataDir());
     Credentials credentials = readCredentials(cluster.credentials(config));
     Carriers.watch();
     var scheduler = new SystemScheduler();

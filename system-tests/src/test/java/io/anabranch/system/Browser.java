@@ -109,6 +109,13 @@ final class Browser implements AutoCloseable {
     return (Long) driver.executeScript("return document.documentElement.clientWidth");
   }
 
+  /** Returns whether the page has had the answer to a revert or a finish, and follows that. */
+  boolean followsClosing() {
+    return (Boolean)
+        driver.executeScript(
+            "return JSON.parse(sessionStorage.getItem('anabranch-closings') ?? '[]').length > 0");
+  }
+
   String text(String selector) {
     return driver.findElement(By.cssSelector(selector)).getText();
   }

@@ -50,7 +50,7 @@ class ConsoleReportsTest {
   }
 
   private static void awaitNoAlert() {
-    await().atMost(Duration.ofMinutes(2)).until(() -> browser.text("#alert").isEmpty());
+    await().atMost(Duration.ofMinutes(2)).until(() -> browser.text("#alert"), String::isEmpty);
   }
 
   @Test
@@ -166,6 +166,8 @@ class ConsoleReportsTest {
       cluster.kill(cluster.leader(PRODUCTION, 0));
       browser.click("Confirm");
       browser.see("#merge .badge", "reverting");
+      // The answer waits for the gateways' findings, and a command that lost it rightly warns.
+      await().atMost(Duration.ofMinutes(1)).until(browser::followsClosing);
       cluster.kill(catalog);
       browser.click("Merges");
       browser.see("#alert", "The catalog node does not answer");

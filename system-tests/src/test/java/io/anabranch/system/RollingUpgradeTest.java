@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Test;
  */
 class RollingUpgradeTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final String LATE_CONNECTION =
+      "rejectedExecution - Failed to submit a listener notification task";
 
   private final LastRelease last = new LastRelease();
   @AutoClose private final TestCluster cluster = TestCluster.empty();
@@ -54,10 +56,15 @@ class RollingUpgradeTest {
   /** Release 0.5.0 logs an error if it accepts a connection just as its threads stop. */
   private static List<String> errorsIn(Path log) throws IOException {
     List<String> errors = new ArrayList<>();
-    boolean stopping = false;
+    boolean isOld = false;
+    boolean oldStops = false;
     for (String line : Files.readAllLines(log)) {
-      stopping = line.endsWith("Node - Stopping") || (stopping && !line.contains("Node - St"));
-      if (line.contains(" ERROR ") && !(stopping && line.contains(" ERROR rejectedExecution "))) {
+      if (line.contains("Node - Starting ")) {
+        isOld = !line.contains(" of release ");
+        oldStops = false;
+      }
+      oldStops |= isOld && line.endsWith("Node - Stopping");
+      if (line.contains(" ERROR ") && !(oldStops && line.contains(LATE_CONNECTION))) {
         errors.add(line);
       }
     }
