@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param skipsDoneRows whether it can pass a row again without changing that again
  * @param schemaVersion of production. A later one needs a new plan
  * @param rows in the table
+ * @param readsClock whether it calls {@code now()} or the like; null from a catalog of 0.5.0
+ * @param knowsFewKeys whether every node has {@code anabranch_few_keys}; null likewise
  */
 public record BackfillPlan(
     String id,
@@ -31,7 +33,9 @@ public record BackfillPlan(
     boolean skipsDoneRows,
     long schemaVersion,
     long rows,
-    List<Part> parts) {
+    List<Part> parts,
+    @Nullable Boolean readsClock,
+    @Nullable Boolean knowsFewKeys) {
   /**
    * Asks for a plan.
    *

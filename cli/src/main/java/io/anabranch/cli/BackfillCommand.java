@@ -51,6 +51,11 @@ final class BackfillCommand extends Subcommand implements Callable<Integer> {
           "the backfill stopped. Its finished batches stay, and the same statement carries on after them. "
               + e.getMessage());
     }
+    if (result.alreadyFinished() && !repeat && Boolean.TRUE.equals(plan.readsClock())) {
+      throw new ApiException(
+          Problem.Kind.REFUSED,
+          "nothing was changed, since this statement has finished before. It reads the time, so it would do something else now. To run it again, add --repeat");
+    }
     tool.print(result, BackfillCommand::words);
     return ExitCode.DONE;
   }

@@ -91,6 +91,23 @@ class BackfillTest {
   }
 
   @Test
+  void aFinishedStatementThatReadsTheClockIsRefusedUntilItIsRepeated() throws SQLException {
+    create("aging");
+    cluster.execute(PRODUCTION, "CREATE VIEW aging_limit AS SELECT current_date AS day");
+    for (String sql :
+        List.of(
+            "UPDATE aging SET n = n + 1 WHERE now() > '2020-01-01'",
+            "UPDATE aging SET n = n + 1 FROM aging_limit WHERE day > '2020-01-01'")) {
+      assertThat(changedBy(sql)).isEqualTo(3000);
+      Outcome again = cluster.run("backfill", sql);
+      assertThat(again.exitCode()).isEqualTo(3);
+      assertThat(again.output()).contains("--repeat");
+      cluster.ok("backfill", sql, "--repeat");
+    }
+    assertThat(counts("aging")).containsExactly("4|3000");
+  }
+
+  @Test
   void itGivesWayAtALockedRowAndOutlivesItsClientALeaderAndTheGateway() throws Exception {
     create("busy");
     String add = "UPDATE busy SET n = n + 1";

@@ -172,8 +172,7 @@ class MovingReplicasTest {
     assertThat(outcome.exitCode()).isEqualTo(3);
   }
 
-  private static void apply(TestCluster cluster, String text, String... options)
-      throws IOException {
+  static void apply(TestCluster cluster, String text, String... options) throws IOException {
     cluster.ok(
         Stream.concat(Stream.of("config", "apply", draft(cluster, text)), Stream.of(options))
             .toArray(String[]::new));
@@ -183,7 +182,7 @@ class MovingReplicasTest {
     return Files.writeString(cluster.folder().resolve("next.toml"), text).toString();
   }
 
-  private static Path file(TestCluster cluster) {
+  static Path file(TestCluster cluster) {
     return cluster.folder().resolve("cluster.toml");
   }
 
@@ -204,7 +203,7 @@ class MovingReplicasTest {
         .formatted(id, cluster, nextPort);
   }
 
-  private static String without(String text, String id) {
+  static String without(String text, String id) {
     return text.replaceFirst("\\[\\[node]]\nid = '" + id + "'\n(.+\n)*", "");
   }
 }

@@ -7,6 +7,7 @@ import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.model.row.Sharding;
@@ -85,7 +86,9 @@ final class BackfillPlanner {
             skipsDoneRows(write),
             schema.version(),
             rows(table),
-            parts(table, alias));
+            parts(table, alias),
+            reads.readsClock(),
+            VersionGate.allows(7));
     if (Boolean.TRUE.equals(request.again())) {
       return plan;
     }

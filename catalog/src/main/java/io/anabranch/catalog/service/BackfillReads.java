@@ -10,7 +10,11 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.View;
 import io.anabranch.model.schema.ViewPart;
+import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.print.ViewPrinter;
+import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Syntax;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
@@ -33,6 +37,17 @@ final class BackfillReads {
       return new Read(table, table.columns().stream().filter(which).toList());
     }
   }
+
+  private static final Set<String> CLOCKS =
+      Set.of(
+          "now",
+          "transaction_timestamp",
+          "current_timestamp",
+          "statement_timestamp",
+          "clock_timestamp",
+          "localtimestamp",
+          "localtime",
+          "current_date");
 
   private final Schema schema;
   private final Write.OfTable write;
@@ -106,6 +121,19 @@ final class BackfillReads {
     }
     views.forEach(view -> lines.add(view.name() + "=" + view.text()));
     return Hashing.sha256().hashUnencodedChars(lines.toString()).toString();
+  }
+
+  /** Returns whether it, or a view that it reads, means something else at another time. */
+  boolean readsClock() {
+    return Stream.<Statement>concat(
+            Stream.of(write),
+            views.stream()
+                .flatMap(view -> Parser.parse(new ViewPrinter(schema).query(view)).stream())
+                .map(Parsed::statement))
+        .flatMap(statement -> Syntax.all(statement, Term.Call.class).stream())
+        .anyMatch(call ->
+            CLOCKS.contains(call.name())
+                || (call.name().equals("age") && call.arguments().size() == 1));
   }
 
   private Stream<Read> reads() {

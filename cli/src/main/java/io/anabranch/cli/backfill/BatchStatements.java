@@ -1,9 +1,8 @@
 package io.anabranch.cli.backfill;
 
 import io.anabranch.api.BackfillPlan;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,32 +17,60 @@ record BatchStatements(BackfillPlan plan, BackfillPlan.Part part) {
             key,
             plan.table(),
             part.condition(),
-            after.isEmpty() ? "" : " AND (%s) > (%s)".formatted(key, list(i -> literal(i, after))),
+            after.isEmpty() ? "" : " AND " + compared(">", after),
             rows);
   }
 
   /**
-   * Names each key. The planner would take a range for wide, and read an index or another table
-   * whole instead. They come first, so that the statement's own condition is tried only on them.
+   * Returns the statement for the keys from one to another. They come first, so that its own
+   * condition is tried only on them.
    */
-  String write(List<List<String>> keys) {
-    int last = part.key().size() - 1;
-    Map<String, String> endsByStart =
-        keys.stream()
-            .collect(
-                Collectors.groupingBy(
-                    key ->
-                        IntStream.range(0, last)
-                            .mapToObj(i -> column(i) + " = " + literal(i, key) + " AND ")
-                            .collect(Collectors.joining()),
-                    LinkedHashMap::new,
-                    Collectors.mapping(key -> literal(last, key), Collectors.joining(", "))));
-    String named =
-        endsByStart.entrySet().stream()
-            .map(group -> "%s%s IN (%s)".formatted(group.getKey(), column(last), group.getValue()))
-            .collect(Collectors.joining(" OR "));
-    return "%s WHERE %s AND (%s) AND (%s)"
-        .formatted(plan.head(), part.condition(), named, plan.condition());
+  String write(List<String> first, List<String> last) {
+    // Without this function the planner may read an index or another table whole instead.
+    String function = Boolean.TRUE.equals(plan.knowsFewKeys()) ? "anabranch_few_keys" : "";
+    // Equal values can have two texts, like 1.0 and 1.00. The ranges are then too wide.
+    return "%s WHERE %s AND %s(%s) AND %s AND %s AND (%s)"
+        .formatted(
+            plan.head(),
+            part.condition(),
+            function,
+            String.join(" OR ", ranges(first, last)),
+            compared(">=", first),
+            compared("<=", last),
+            plan.condition());
+  }
+
+  /** Covers the keys with conditions that each fix some leading columns and bound the next. */
+  private List<String> ranges(List<String> first, List<String> last) {
+    int end = part.key().size() - 1;
+    int fork = 0;
+    while (fork < end && first.get(fork).equals(last.get(fork))) {
+      fork++;
+    }
+    List<String> ranges = new ArrayList<>();
+    ranges.add(range(fork, ">", first) + " AND " + bound(fork, "<", last));
+    for (int index = fork + 1; index <= end; index++) {
+      ranges.add(range(index, ">", first));
+      ranges.add(range(index, "<", last));
+    }
+    return ranges;
+  }
+
+  private String range(int index, String operator, List<String> key) {
+    return IntStream.range(0, index)
+            .mapToObj(i -> column(i) + " = " + literal(i, key) + " AND ")
+            .collect(Collectors.joining())
+        + bound(index, operator, key);
+  }
+
+  /** A bound on the last column takes in the key itself. */
+  private String bound(int index, String operator, List<String> key) {
+    String orEqual = index == key.size() - 1 ? "= " : " ";
+    return column(index) + " " + operator + orEqual + literal(index, key);
+  }
+
+  private String compared(String operator, List<String> key) {
+    return "(%s) %s (%s)".formatted(list(this::column), operator, list(i -> literal(i, key)));
   }
 
   private String column(int index) {

@@ -18,8 +18,12 @@ import java.util.function.Consumer;
  */
 final class PartRunner {
   private static final Duration WRITE_TIME = Duration.ofMillis(10);
+
+  /** About how many times a batch asks its shard, besides its write. */
+  private static final int ROUND_TRIPS = 5;
+
   private static final int FIRST_ROWS = 50;
-  private static final int MOST_ROWS = 250;
+  private static final int MOST_ROWS = 2000;
 
   /** A row has taken another key, so the batch might have changed it for the second time. */
   static final class NewKey extends RuntimeException {
@@ -32,6 +36,7 @@ final class PartRunner {
   private final BatchStatements statements;
   private int rows = FIRST_ROWS;
   private long quickestNanos;
+  private Duration rest = Duration.ZERO;
 
   PartRunner(BackfillPlan plan, BackfillPlan.Part part, KeyWatch keys) {
     this.plan = plan;
@@ -43,18 +48,13 @@ final class PartRunner {
   Position run(RetryingSession.Login login, Consumer<Position> reached)
       throws SQLException, InterruptedException {
     try (var session = new RetryingSession(login)) {
-      Stopwatch worked = Stopwatch.createUnstarted();
       while (true) {
-        Position position =
-            session.call(connection -> {
-              worked.reset().start();
-              return batchOfThisSchema(connection);
-            });
+        Position position = session.call(this::batchOfThisSchema);
         reached.accept(position);
         if (position.finished()) {
           return position;
         }
-        Thread.sleep(worked.elapsed());
+        Thread.sleep(rest);
       }
     }
   }
@@ -73,17 +73,23 @@ final class PartRunner {
   }
 
   private Position batch(Connection connection) throws SQLException {
+    Stopwatch took = Stopwatch.createStarted();
     var progress = new ProgressTable(connection, plan);
     Position from = progress.read(part);
     if (from.finished()) {
       return from;
     }
+    Duration roundTrip = took.elapsed();
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       List<List<String>> found = findKeys(statement, from.lastKey());
       List<String> last = found.size() < rows ? List.of() : found.getLast();
       long passed = from.passed() + found.size();
-      long changed = found.isEmpty() ? 0 : write(statement, statements.write(found));
+      Duration reading = took.elapsed();
+      long changed =
+          found.isEmpty()
+              ? 0
+              : write(statement, statements.write(found.getFirst(), found.getLast()), roundTrip);
       requireSameSchema(connection);
       if (changed > 0 && !plan.skipsDoneRows() && keys.seesNewKey(connection, part)) {
         throw new NewKey();
@@ -94,6 +100,8 @@ final class PartRunner {
         return from;
       }
       connection.commit();
+      // The next batch locks no row while it reads its keys, so that is a part of the rest.
+      rest = took.elapsed().minus(reading).minus(reading);
       return to;
     }
   }
@@ -121,13 +129,13 @@ final class PartRunner {
     return found;
   }
 
-  private long write(Statement statement, String sql) throws SQLException {
+  private long write(Statement statement, String sql, Duration roundTrip) throws SQLException {
     // Only a batch of one row keeps nobody waiting while it waits itself.
     statement.execute("SET LOCAL lock_timeout = " + (rows == 1 ? "'1s'" : "'20ms'"));
     Stopwatch took = Stopwatch.createStarted();
     try {
       long changed = statement.executeLargeUpdate(sql);
-      resize(Math.max(1, took.elapsed().toNanos()), changed > 0);
+      resize(Math.max(1, took.elapsed().toNanos()), changed > 0, roundTrip);
       return changed;
     } catch (SQLException e) {
       rows = Math.max(1, rows / 4);
@@ -136,13 +144,15 @@ final class PartRunner {
   }
 
   /**
-   * No smaller batch would save what the quickest took, which is mostly planning and round trips.
+   * No smaller batch would save what the quickest took, which is mostly planning. And where round
+   * trips are slow, they hold the rows longer than a short write does.
    */
-  private void resize(long nanos, boolean wrote) {
+  private void resize(long nanos, boolean wrote, Duration roundTrip) {
     if (wrote && (quickestNanos == 0 || nanos < quickestNanos)) {
       quickestNanos = nanos;
     }
-    long fitting = rows * (quickestNanos + WRITE_TIME.toNanos()) / nanos;
+    long allowed = Math.max(WRITE_TIME.toNanos(), ROUND_TRIPS * roundTrip.toNanos());
+    long fitting = rows * (quickestNanos + allowed) / nanos;
     rows = Math.min(2 * rows, Math.clamp(fitting, FIRST_ROWS, MOST_ROWS));
   }
 }

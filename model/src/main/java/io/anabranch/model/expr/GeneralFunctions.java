@@ -47,6 +47,8 @@ final class GeneralFunctions {
     library
         .define("anabranch_shard_of", INTEGER, ANY, INTEGER)
         .as(a -> (long) Sharding.shardOf(a.type(0), a.value(0), (int) Math.max(a.integer(1), 1)));
+    // It tells the planner that its argument leaves only short ranges of the primary key.
+    library.define("anabranch_few_keys", BOOLEAN, BOOLEAN).as(a -> a.value(0));
     library
         .define("anabranch_fingerprint", BYTEA, ANY)
         .as(a -> Values.fingerprint(a.type(0), a.value(0)));

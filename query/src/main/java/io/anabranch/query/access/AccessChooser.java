@@ -13,14 +13,16 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Picks the primary key or an index for a condition. There are no statistics, so it goes by rules:
- * a whole unique key, then the most leading parts fixed, then a range, then the wanted order, then
- * a partial index. The primary key wins a tie. The runners-up go along, and a shard that finds the
- * choice long {@linkplain AccessPath#rivals may take one of them}.
+ * a whole unique key or ranges within {@code anabranch_few_keys}, then the most leading parts
+ * fixed, then a range, then the wanted order, then a partial index. The primary key wins a tie. The
+ * runners-up go along, and a shard that finds the choice long {@linkplain AccessPath#rivals may
+ * take one of them}.
  */
 public final class AccessChooser {
   private static final int MOST_ALTERNATIVE_WORK = 1_000_000;
@@ -143,7 +145,7 @@ public final class AccessChooser {
   /** Returns the primary key, and then each index that is of any use. */
   private List<Candidate> candidates(List<Index.Part> order, boolean limited) {
     List<Candidate> all = new ArrayList<>();
-    all.add(candidate(null, keyParts(table), order));
+    all.add(fewKeys(order).orElseGet(() -> candidate(null, keyParts(table), order)));
     for (Index stored : table.indexes()) {
       Index index = stored.map(IndexZones::withoutCurrent);
       if (index.predicate() == null || constraints.implies(index.predicate())) {
@@ -154,6 +156,23 @@ public final class AccessChooser {
       }
     }
     return all;
+  }
+
+  /** Returns the ranges of the primary key that the statement says are short. */
+  private Optional<Candidate> fewKeys(List<Index.Part> order) {
+    List<Index.Part> parts = keyParts(table);
+    for (Expr conjunct : filter) {
+      if (conjunct instanceof Expr.Call call && call.function().equals("anabranch_few_keys")) {
+        Candidate ranges =
+            new AccessChooser(table, Exprs.conjuncts(call.arguments().getFirst()))
+                .candidate(null, parts, order);
+        if (ranges.narrows()) {
+          return Optional.of(
+              new Candidate(null, ranges.spans(), direction(parts, order), 4 * WHOLE_UNIQUE_KEY));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private static List<Index.Part> keyParts(Table table) {
