@@ -59,6 +59,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [warming-followers](warming-followers.md) | A follower warms up before it leads |
 | [compiling-without-guesses](compiling-without-guesses.md) | A new leader keeps its compiled code, and a merge leaves the lead where it is |
 | [backlog-in-a-merge](backlog-in-a-merge.md) | Compactions wait for a build, and a busy leader's own build is waited for |
+| [leading-in-a-merge](leading-in-a-merge.md) | The lead goes to the first replica that has built, and what a handover costs on real machines |
 | [gathering-requests](gathering-requests.md) | A leader reads each request as it comes, and misses the cache without exceptions |
 | [short-outages](short-outages.md) | Outages that Raft does not see |
 | [handshakes-at-failover](handshakes-at-failover.md) | Nodes stay connected, so a new leader needs no handshake |

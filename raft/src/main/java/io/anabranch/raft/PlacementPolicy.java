@@ -30,7 +30,10 @@ final class PlacementPolicy {
     SLOWNESS(HandoverCause.SLOWNESS, Ticks.SLOW_STEADY),
     /** Replicas that finish within a moment of each other are not worth a handover. */
     UNFINISHED_WORK(HandoverCause.UNFINISHED_WORK, Ticks.HEARTBEAT + 2),
-    /** The others have built what a step waits for, and the leader has not soon followed. */
+    /**
+     * A follower has built what a step waits for, and the leader has not soon followed. Its build
+     * goes nearly twice as fast once it no longer leads (journal/leading-in-a-merge.md).
+     */
     LATE_BUILD(HandoverCause.UNFINISHED_WORK, Ticks.LATE_BUILD_STEADY),
     /**
      * Work that is needed to serve soon ties the lead to its replica, and a machine that does it
@@ -51,12 +54,12 @@ final class PlacementPolicy {
       this.steadyTicks = steadyTicks;
     }
 
-    /** Delays are sampled, so one tick at which a slow leader looks well does not clear it. */
+    /** Delays are sampled, so one tick that says otherwise does not clear the count. */
     private int count(int held, int most, boolean holds, Leader leader) {
       if (holds && this != REQUEST) {
         return Math.min(held + (this == SLOWNESS ? leader.harm() : 1), most);
       }
-      return this == SLOWNESS ? Math.max(0, held - 2) : 0;
+      return this == SLOWNESS || this == LATE_BUILD ? Math.max(0, held - 2) : 0;
     }
   }
 
@@ -172,7 +175,7 @@ final class PlacementPolicy {
   Optional<NodeId> successor(Reason reason, View view) {
     Leader leader = view.leader();
     return view.followers().stream()
-        .filter(peer -> favours(reason, leader, peer) && !waitsForWarmth(reason, leader, peer))
+        .filter(peer -> favours(reason, view, peer) && !waitsForWarmth(reason, leader, peer))
         .filter(peer -> !waitsForRoom(reason, leader, peer))
         .min(
             Comparator.<Follower, Fitness>comparing(peer -> peer.condition().fitness())
@@ -250,11 +253,17 @@ final class PlacementPolicy {
   }
 
   private boolean holds(Reason reason, View view) {
-    return view.followers().stream().anyMatch(peer -> favours(reason, view.leader(), peer))
-        && (reason != Reason.LATE_BUILD || needsWorkToServe || onlyLeaderIsAwaited(view));
+    return view.followers().stream().anyMatch(peer -> favours(reason, view, peer));
   }
 
-  /** A majority must build. While another of it is at work, a move would end the wait no sooner. */
+  /**
+   * A move that ends a step's wait is worth a slower leader, short of a sick one. A follower may
+   * also report a delay that it led with minutes ago.
+   */
+  private boolean endsTheWait(View view, Follower peer) {
+    return !isSick(peer.condition()) && onlyLeaderIsAwaited(view);
+  }
+
   private boolean onlyLeaderIsAwaited(View view) {
     long sound = view.followers().stream().filter(peer -> isSound(view.leader(), peer)).count();
     long ahead = view.followers().stream().filter(peer -> isAhead(view.leader(), peer)).count();
@@ -268,7 +277,8 @@ final class PlacementPolicy {
         && successor(reason, view).isPresent();
   }
 
-  private boolean favours(Reason reason, Leader leader, Follower peer) {
+  private boolean favours(Reason reason, View view, Follower peer) {
+    Leader leader = view.leader();
     Condition own = leader.condition();
     Condition other = peer.condition();
     return switch (reason) {
@@ -278,10 +288,10 @@ final class PlacementPolicy {
       case SLOWNESS ->
           isSound(leader, peer)
               && isQuicker(other, own)
-              && (isSick(leader) || !leader.canShedWork())
+              && (isSick(own) || !leader.canShedWork())
               && Delays.clearlyWorse(own.delayMicros(), inheritedDelayMicros);
       case UNFINISHED_WORK -> !leader.onlyBuilds() && isAhead(leader, peer) && suits(other, own);
-      case LATE_BUILD -> leader.onlyBuilds() && isAhead(leader, peer) && suits(other, own);
+      case LATE_BUILD -> leader.onlyBuilds() && isAhead(leader, peer) && (suits(other, own) || endsTheWait(view, peer));
       case BALANCE_OF_WORK ->
           needsWorkToServe
               && ticksLeftAsNew > 0
@@ -350,8 +360,8 @@ final class PlacementPolicy {
     return as.delayMicros() == 0 || !Delays.somewhatWorse(one.delayMicros(), as.delayMicros());
   }
 
-  private static boolean isSick(Leader leader) {
-    return leader.condition().delayMicros() >= DELAY_OF_A_FULL_MACHINE_MICROS;
+  private static boolean isSick(Condition condition) {
+    return condition.delayMicros() >= DELAY_OF_A_FULL_MACHINE_MICROS;
   }
 
   /** A starved replica is quick only for as long as it does not lead. */
@@ -359,7 +369,7 @@ final class PlacementPolicy {
     if (needsWorkToServe || !reason.cause.canWait() || !peer.condition().starved()) {
       return false;
     }
-    return reason == Reason.SLOWNESS ? !isSick(leader) : !leader.condition().starved();
+    return reason == Reason.SLOWNESS ? !isSick(leader.condition()) : !leader.condition().starved();
   }
 
   /** A cold replica would hold writes for longer than is promised, and it is soon warm. */

@@ -71,7 +71,7 @@ final class Ticks {
   /** After so long, a leader that has been slow ever since it took over lets another try. */
   static final int OVERLOAD_PATIENCE = 600 * SECOND;
 
-  /** How long a step waits for its leader's build alone (journal/compiling-without-guesses.md). */
+  /** How long a leader builds on after a follower has finished (journal/leading-in-a-merge.md). */
   static final int LATE_BUILD_STEADY = 3 * SECOND;
 
   static final int PREFERRED_STEADY = 10 * SECOND;

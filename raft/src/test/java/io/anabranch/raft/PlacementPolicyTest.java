@@ -63,14 +63,41 @@ class PlacementPolicyTest {
   }
 
   @Test
-  void aLeaderThatBuildsStaysUntilAMajorityHasWaitedForItAlone() {
+  void aLeaderThatBuildsLeavesSoonAfterTheFirstFollowerHasBuilt() {
     onlyBuilds = true;
     leader.work = 1;
     preferred.work = 1;
+    other.work = 1;
+    assertThat(nextMove()).isEmpty();
+    other.work = 0;
+    assertThat(nextMove()).hasValue(new Move(Reason.LATE_BUILD, OTHER, Ticks.LATE_BUILD_STEADY));
+  }
+
+  @Test
+  void aSlowerFollowerGetsTheLeadOnlyIfThatEndsTheWaitAndItIsNotSick() {
+    onlyBuilds = true;
+    leader.work = 1;
+    preferred.work = 1;
+    preferred.delayMillis = 60;
+    other.delayMillis = 25;
     assertThat(nextMove()).isEmpty();
     preferred.work = 0;
-    assertThat(nextMove())
-        .hasValue(new Move(Reason.LATE_BUILD, PREFERRED, Ticks.LATE_BUILD_STEADY));
+    assertThat(nextMove()).hasValue(new Move(Reason.LATE_BUILD, OTHER, Ticks.LATE_BUILD_STEADY));
+    other.delayMillis = 60;
+    assertThat(nextMove()).isEmpty();
+  }
+
+  @Test
+  void oneSlowTickOfAFollowerDoesNotRestartTheWaitForABuild() {
+    onlyBuilds = true;
+    leader.work = 1;
+    preferred.work = 1;
+    List<Reason> due = new ArrayList<>();
+    for (int tick = 0; tick < 2 * Ticks.LATE_BUILD_STEADY; tick++) {
+      other.delayMillis = tick % Ticks.SECOND == 0 ? 20 : 2;
+      policy.tick(view()).ifPresent(due::add);
+    }
+    assertThat(due).contains(Reason.LATE_BUILD);
   }
 
   @Test
@@ -92,6 +119,7 @@ class PlacementPolicyTest {
     leader.work = 1;
     preferred.work = 1;
     preferred.fitness = Fitness.SHORT_OF_DISK;
+    other.delayMillis = 25;
     assertThat(nextMove()).hasValue(new Move(Reason.LATE_BUILD, OTHER, Ticks.LATE_BUILD_STEADY));
     preferred.fitness = Fitness.READY;
     policy = new PlacementPolicy(null, true, 0);

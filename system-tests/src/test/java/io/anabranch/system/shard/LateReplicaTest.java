@@ -85,14 +85,13 @@ class LateReplicaTest extends ShardsFixture {
   }
 
   @Test
-  void aSlowLeaderStaysWhileAFollowerIsAwaitedToo() {
-    long term = shards.status(leader).term();
+  void aSlowLeaderLeavesForTheFirstToBuildAndItsOwnBuildStillCounts() {
     hold(leader);
     hold(followers.getFirst());
     shards.beginBeside(WIDEN);
     shards.until(() -> held.containsAll(List.of(leader, followers.getFirst())));
-    shards.scheduler.sleep(Duration.ofSeconds(5));
-    assertThat(shards.status(leader).term()).isEqualTo(term);
+    shards.until(() -> shards.leader(SHARD).equals(followers.getLast()));
+    assertThat(shards.phases()).element(SHARD).isEqualTo(Phase.BUILDING);
 
     holds.get(leader).complete(null);
     shards.awaitReady();

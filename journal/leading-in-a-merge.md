@@ -1,0 +1,35 @@
+# Who leads in a merge
+
+All figures are read from the logs and samples of [one run on 48 shards](full-size-after-the-first-changes.md), with a cycle at 15,000 writes a second and one at 35,000.
+
+## The merge that waited 53 s
+
+We suspected that one tick at which a follower looks slower starts the count for `LATE_BUILD` again. That was possible, and it was not the cause.
+
+| Shard 42 | |
+| --- | --- |
+| 14:50:15.9 | One follower leaves the lead for slowness, with a delay of 22 ms. It is a relapse, so it reports that delay for four minutes |
+| 14:51:00.8 | The other does so too, with 25 ms |
+| 14:53:25 | Both have built. Both are "slow beside the leader", which has 2 ms |
+| 14:54:18.9 | The lead moves, four minutes and 3 s after the first line |
+
+So a memory that keeps the lead from going back and forth also held a merge. Once only the leader is awaited, any built follower with a delay of under 50 ms now gets the lead. And a tick that says otherwise takes two ticks off the count, as it does for slowness, where it had cleared it.
+
+## When to move
+
+| Seconds of a build, median of 48 shards | First replica | Second | Last, mostly the one that had led |
+| --- | --- | --- | --- |
+| 15,000 a second | 23 | 25 | 36 |
+| 35,000 | 22 | 23 | 44 |
+
+The last column includes about 10 s without the lead. A leader's worker has little over half of a follower's speed.
+
+[The earlier rule](compiling-without-guesses.md#a-merge-that-leaves-the-lead) waited for both followers, on the thought that an earlier move ends no merge sooner. But it frees the old leader's machine, and where one follower is slow, the old leader is the second replica.
+Those shards were the merge's tail: their replicas took 23, 40 and 58 s; 23, 43 and 51; and 25, 46 and 55. Nor did the rule save many moves, since 37 and 44 of the 48 leads moved anyway.
+
+| Option | Verdict |
+| --- | --- |
+| Never move | The merge would take as long as the slowest leader: 82 s at the peak |
+| Move once both followers have built | The earlier rule |
+| **Move 3 s after the first has built** | Chosen. A leader that would end at 45 s, beside a follower that ends at 23, ends at about 36. That is computed from the speeds above, and not measured |
+| Move at once | It would gain the tail 1.3 s more, and add handovers to every merge of a few seconds |
