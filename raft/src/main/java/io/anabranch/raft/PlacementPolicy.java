@@ -291,7 +291,10 @@ final class PlacementPolicy {
               && (isSick(own) || !leader.canShedWork())
               && Delays.clearlyWorse(own.delayMicros(), inheritedDelayMicros);
       case UNFINISHED_WORK -> !leader.onlyBuilds() && isAhead(leader, peer) && suits(other, own);
-      case LATE_BUILD -> leader.onlyBuilds() && isAhead(leader, peer) && (suits(other, own) || endsTheWait(view, peer));
+      case LATE_BUILD ->
+          leader.onlyBuilds()
+              && isAhead(leader, peer)
+              && (suits(other, own) || endsTheWait(view, peer));
       case BALANCE_OF_WORK ->
           needsWorkToServe
               && ticksLeftAsNew > 0
