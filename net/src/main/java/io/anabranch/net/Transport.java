@@ -1,5 +1,6 @@
 package io.anabranch.net;
 
+import io.anabranch.net.tcp.Line;
 import io.anabranch.net.tcp.AddressBook;
 import java.time.Duration;
 import java.util.Map;
@@ -92,8 +93,8 @@ public interface Transport {
     send(to, group, message);
   }
 
-  /** Returns nothing if this node has no worker, or the network no sockets. */
-  default Optional<WorkerRoute> workerRoute(NodeId to) {
+  /** Returns nothing if the network has no sockets. */
+  default Optional<Line.Opener> linesTo(NodeId to) {
     return Optional.empty();
   }
 

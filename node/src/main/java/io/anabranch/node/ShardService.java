@@ -57,7 +57,6 @@ record ShardService(
     Scheduler scheduler = node.scheduler();
     Storage storage =
         startStorage(node.config(), node.folder(), scheduler, SharedMachine.hasProduction(node));
-    node.transport().delegateTo(storage.worker());
     Preloader.load("model", "protocol", "raft", "store", "shard", "branching");
     SharedMachine.connect(node);
     scheduler.budget().buffers().takeFrom(MemoryAccount::countBuffers, MemoryAccount::spareBytes);

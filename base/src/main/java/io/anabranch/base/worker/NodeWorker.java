@@ -31,7 +31,7 @@ public final class NodeWorker implements Worker {
   private <R> R run(
       Order order, boolean isShort, TaskContext.Progress progress, Function<TaskContext, R> work) {
     try (Places.Place place = places.queue(order::priority, isShort)) {
-      place.await(order);
+      place.await(order::requireWanted);
       return threads.run(order, progress, work);
     }
   }

@@ -14,13 +14,6 @@ public interface Order {
   /** Returns whether the whole job takes about a second. It then waits for no longer one. */
   boolean isShort();
 
-  /**
-   * Returns whether a peer sets the pace. Such tasks queue for nothing, so their owner limits them.
-   */
-  default boolean waitsForPeer() {
-    return false;
-  }
-
   /** Throws if the task should stop. */
   void requireWanted();
 

@@ -79,15 +79,6 @@ final class Places {
       this.isShort = isShort;
     }
 
-    /** Waits until the task may run, or is no longer wanted. */
-    void await(Order order) {
-      if (order.waitsForPeer()) {
-        close();
-      } else {
-        await(order::requireWanted);
-      }
-    }
-
     /** Waits until the task may run, or the check throws. */
     void await(Runnable requireWanted) {
       synchronized (Places.this) {

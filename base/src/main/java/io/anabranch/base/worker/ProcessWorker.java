@@ -56,7 +56,7 @@ public final class ProcessWorker implements Worker {
       return node.run(task, order, progress);
     }
     try (Places.Place place = standIns.queue(order::priority, false)) {
-      place.await(order);
+      place.await(order::requireWanted);
       return node.run(task, order, progress);
     }
   }
@@ -67,7 +67,7 @@ public final class ProcessWorker implements Worker {
       return Optional.empty();
     }
     try (Places.Place place = places.queue(order::priority, order.isShort())) {
-      place.await(order);
+      place.await(order::requireWanted);
       return supervisor
           .usable(false)
           .flatMap(process -> {

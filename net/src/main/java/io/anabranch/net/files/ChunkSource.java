@@ -1,11 +1,11 @@
 package io.anabranch.net.files;
 
+import io.anabranch.net.tcp.Line;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
-import io.anabranch.net.WorkerRoute;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +27,6 @@ final class ChunkSource {
   private final int group;
   private final List<NodeId> sources;
   private final CompletableFuture<?> fetch;
-  private final boolean streams;
   private volatile int current;
 
   /** Every wait for a piece fails once the fetch is cancelled. */
@@ -36,9 +35,7 @@ final class ChunkSource {
       Scheduler scheduler,
       int group,
       List<NodeId> sources,
-      boolean streams,
       CompletableFuture<?> fetch) {
-    this.streams = streams;
     this.fetch = fetch;
     this.transport = transport;
     this.scheduler = scheduler;
@@ -50,9 +47,9 @@ final class ChunkSource {
     return group;
   }
 
-  /** Returns the worker's way to the source that last answered, if it is to be used. */
-  Optional<WorkerRoute> workerRoute() {
-    return streams ? transport.workerRoute(sources.get(current)) : Optional.empty();
+  /** Returns what opens lines to the source that last answered. */
+  Optional<Line.Opener> lines() {
+    return transport.linesTo(sources.get(current));
   }
 
   Pending ask(Chunks.Read read) {

@@ -26,6 +26,6 @@ public interface FetchListener {
    */
   default void arrived(Path file) {}
 
-  /** Hears that the worker has fetched a file, before {@link #arrived} does. */
+  /** Hears that a file has come on a line, before {@link #arrived} does. */
   default void streamed(Path file) {}
 }

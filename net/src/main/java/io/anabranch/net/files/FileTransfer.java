@@ -40,17 +40,12 @@ import java.util.function.Supplier;
 public final class FileTransfer {
   /** Why files are served. Each purpose has its own folders and its own readers. */
   public enum Purpose {
-    /** A worker's first streams cost it seconds of compiling, which less would not repay. */
-    SNAPSHOT(1 << 20, 512 << 20),
-
-    /** Its receiver has no production writes that a worker would spare. */
-    SEED(2 << 20, Long.MAX_VALUE);
+    SNAPSHOT(1 << 20),
+    SEED(2 << 20);
 
     private final int groupOffset;
-    private final long bytesWorthStreaming;
 
-    Purpose(int groupOffset, long bytesWorthStreaming) {
-      this.bytesWorthStreaming = bytesWorthStreaming;
+    Purpose(int groupOffset) {
       this.groupOffset = groupOffset;
     }
   }
@@ -73,7 +68,6 @@ public final class FileTransfer {
   private final Transport transport;
   private final Scheduler scheduler;
   private final int group;
-  private final AtomicLong bytesUntilStreams;
   private final AtomicLong readCount = new AtomicLong();
   private final Map<Integer, CompletableFuture<Void>> lastReads = new ConcurrentHashMap<>();
   private final Cache<Path, Caching> cachings =
@@ -83,21 +77,6 @@ public final class FileTransfer {
   private final Map<Path, CompletableFuture<Void>> lastTurns = new ConcurrentHashMap<>();
 
   public FileTransfer(Transport transport, Scheduler scheduler, Purpose purpose, int group) {
-    this(transport, scheduler, purpose, group, purpose.bytesWorthStreaming);
-  }
-
-  /**
-   * Leaves a folder's large files to the node's worker if it has so many bytes, together with the
-   * folders that were copied before. Fetches that were given up, or had nothing to do, do not
-   * count.
-   */
-  public FileTransfer(
-      Transport transport,
-      Scheduler scheduler,
-      Purpose purpose,
-      int group,
-      long bytesWorthStreaming) {
-    bytesUntilStreams = new AtomicLong(bytesWorthStreaming);
     this.transport = transport;
     this.scheduler = scheduler;
     this.group = purpose.groupOffset + group;
@@ -167,13 +146,11 @@ public final class FileTransfer {
       Supplier<Priority> priority,
       FetchListener listener) {
     var result = new CompletableFuture<Void>();
-    boolean streams = manifest.totalBytes() >= bytesUntilStreams.get();
-    var source = new ChunkSource(transport, scheduler, group, sources, streams, result);
+    var source = new ChunkSource(transport, scheduler, group, sources, result);
     var fetch = new FolderFetch(source, scheduler, manifest, folder, priority, listener, result);
     inTurn(folder, () -> scheduler.spawn("fetch", fetch::run))
-        .whenComplete((bytes, failure) -> {
+        .whenComplete((_, failure) -> {
           if (failure == null) {
-            bytesUntilStreams.addAndGet(-bytes);
             result.complete(null);
           } else {
             result.completeExceptionally(Futures.cause(failure));

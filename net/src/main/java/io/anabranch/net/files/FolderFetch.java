@@ -1,5 +1,7 @@
 package io.anabranch.net.files;
 
+import io.anabranch.net.CallException;
+import io.anabranch.net.tcp.Line;
 import io.anabranch.base.Caching;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
@@ -7,9 +9,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
-import io.anabranch.base.worker.Order;
 import io.anabranch.net.Done;
-import io.anabranch.net.WorkerRoute;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -87,15 +86,12 @@ final class FolderFetch {
     remaining = new ConcurrentLinkedQueue<>(listener.inOrder(manifest));
   }
 
-  /**
-   * Copies until it is done, or the result is cancelled. Returns the folder's bytes, or 0 if it was
-   * there already.
-   */
-  long run() {
+  /** Copies until it is done, or the result is cancelled. */
+  Done run() {
     requireWanted();
     if (Files.exists(folder)) {
       listener.holds(manifest.totalBytes());
-      return 0;
+      return Done.DONE;
     }
     onDisk(this::prepare);
     scheduler.await(
@@ -103,8 +99,7 @@ final class FolderFetch {
             IntStream.range(0, PARALLEL_FILES)
                 .mapToObj(_ -> scheduler.spawn("fetch-files", this::copyFiles))
                 .toArray(CompletableFuture<?>[]::new)));
-    onDisk(this::publish);
-    return manifest.totalBytes();
+    return onDisk(this::publish);
   }
 
   static Path wholeFilesIn(Path partial) {
@@ -151,7 +146,7 @@ final class FolderFetch {
     if (Files.exists(target)) {
       listener.holds(bytesHeld.addAndGet(file.bytes()));
     } else {
-      if (!Files.exists(draft) && copyInWorker(file)) {
+      if (!Files.exists(draft) && stream(file, draft)) {
         listener.streamed(target);
       } else {
         copyByCalls(file, draft);
@@ -186,63 +181,33 @@ final class FolderFetch {
         : Caching.of(file.bytes(), label);
   }
 
-  /** A copy that nobody waits for is slow, and so costs the node little. */
-  private boolean copyInWorker(FileManifest.Entry file) {
+  /** Returns whether the file has come on a line, and its draft is whole and synced. */
+  private boolean stream(FileManifest.Entry file, Path draft) {
     requireWanted();
-    WorkerRoute route = source.workerRoute().orElse(null);
-    if (route == null
-        || file.bytes() < LEAST_STREAMED_BYTES
-        || priority.get() != Priority.AWAITED
-        || !STREAMS.tryAcquire()) {
+    Line.Opener lines = source.lines().orElse(null);
+    if (lines == null || file.bytes() < LEAST_STREAMED_BYTES || !STREAMS.tryAcquire()) {
       return false;
     }
-    try {
-      return stream(route, file);
+    var counted = new AtomicLong();
+    try (Line line = lines.open(this::requireWanted);
+        var into = new Draft(draft, cachingOf(file))) {
+      new FileStream(source.group(), manifest.id(), file, priority)
+          .receive(
+              line,
+              into,
+              bytes -> {
+                counted.addAndGet(bytes);
+                received(bytes);
+                requireWanted();
+              });
+      into.finish(file.bytes());
+      return true;
+    } catch (IOException | CallException | FileTransfer.SourceGoneException e) {
+      LOG.info("The stream of {} of {} ended early: {}", file.name(), manifest.id(), e.toString());
+      bytesHeld.addAndGet(-counted.get());
+      return false;
     } finally {
       STREAMS.release();
-    }
-  }
-
-  /** Has the worker fetch a file, and returns whether its draft is then whole and synced. */
-  private boolean stream(WorkerRoute route, FileManifest.Entry file) {
-    Caching caching = onDisk(() -> cachingOf(file));
-    var task = new FileStream(route.dial(), source.group(), manifest.id(), file, caching);
-    var counted = new AtomicLong();
-    LongConsumer reach =
-        bytes -> listener.holds(bytesHeld.addAndGet(bytes - counted.getAndSet(bytes)));
-    String failure =
-        route.worker().run(task, new StreamOrder(), (_, bytes) -> reach.accept(bytes)).failure();
-    reach.accept(failure == null ? file.bytes() : 0);
-    if (failure != null) {
-      LOG.info("The stream of {} from {} ended early: {}", file.name(), route.dial().to(), failure);
-    }
-    return failure == null;
-  }
-
-  private final class StreamOrder implements Order {
-    @Override
-    public Path folder() {
-      return pieces;
-    }
-
-    @Override
-    public Priority priority() {
-      return priority.get();
-    }
-
-    @Override
-    public boolean isShort() {
-      return false;
-    }
-
-    @Override
-    public boolean waitsForPeer() {
-      return true;
-    }
-
-    @Override
-    public void requireWanted() {
-      FolderFetch.this.requireWanted();
     }
   }
 
@@ -276,11 +241,15 @@ final class FolderFetch {
           return Done.DONE;
         });
       }
-      listener.holds(bytesHeld.addAndGet(next.read().length()));
-      CompletableFuture<Void> paid =
-          scheduler.budget().admit(priority.get(), Cost.RECEIVE, next.read().length());
-      scheduler.await(CompletableFuture.anyOf(paid, result));
+      received(next.read().length());
     }
+  }
+
+  /** Counts a piece, and waits until the budget grants the next. */
+  private void received(int bytes) {
+    listener.holds(bytesHeld.addAndGet(bytes));
+    CompletableFuture<Void> paid = scheduler.budget().admit(priority.get(), Cost.RECEIVE, bytes);
+    scheduler.await(CompletableFuture.anyOf(paid, result));
   }
 
   private void requireWanted() {

@@ -1,19 +1,17 @@
 package io.anabranch.net.tcp;
 
+import java.nio.ByteBuffer;
 import io.anabranch.base.Bytes;
 import io.anabranch.net.Envelope;
 import io.anabranch.net.Mark;
 import io.anabranch.net.Reply;
 import io.anabranch.net.Transport;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.MessageToByteEncoder;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,19 +75,20 @@ record Frame(Kind kind, long id, int group, long tag, @Nullable Mark mark, Bytes
     return mark == null ? out : out.writeLong(mark.term()).writeLong(mark.index());
   }
 
-  void writeTo(OutputStream out) throws IOException {
-    out.write(ByteBufUtil.getBytes(writeHead(Unpooled.buffer()).writeBytes(body.array())));
-    out.flush();
+  void writeTo(BlockingSocket out) throws IOException {
+    out.write(writeHead(Unpooled.buffer()).writeBytes(body.array()).nioBuffer());
   }
 
   /** What a reader that blocks needs of a frame before it takes the body. */
   record Head(Kind kind, long id, int bodyLength) {
-    static Head readFrom(DataInputStream in) throws IOException {
-      int length = in.readInt();
-      int first = in.readUnsignedByte();
-      long id = in.readLong();
+    static Head readFrom(BlockingSocket in) throws IOException {
+      ByteBuffer head = ByteBuffer.allocate(LENGTH_BYTES + HEADER_BYTES);
+      in.read(head);
+      int length = head.flip().getInt();
+      int first = Byte.toUnsignedInt(head.get());
+      long id = head.getLong();
       int markBytes = (first & MARKED) == 0 ? 0 : MARK_BYTES;
-      in.skipNBytes((long) Integer.BYTES + Long.BYTES + markBytes);
+      in.read(head.clear().limit(markBytes));
       int bodyLength = length - HEADER_BYTES - markBytes;
       if ((first & ~MARKED) >= KINDS.size()
           || bodyLength < 0

@@ -3,36 +3,35 @@ package io.anabranch.net.tcp;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.net.Envelope;
+import io.anabranch.net.Lane;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
-import io.anabranch.net.tls.Credentials;
 import io.anabranch.net.tls.Identity;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLSocket;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A connection for one thread, which blocks. The peer sees an ordinary caller on the bulk lane, but
- * answers go straight into the caller's array.
+ * answers never reach the heap.
  */
 public final class Line implements AutoCloseable {
-  /** An answer that fills the start of the caller's array. */
-  public record Answer(long id, int length) {}
+  /** An answer, whose body holds until the next. */
+  public record Answer(long id, ByteBuffer body) {}
 
-  private static final int BUFFER_BYTES = 128 << 10;
+  /** Opens lines to one node. */
+  public interface Opener {
+    /** Connects, or takes a spare line. The check runs during each wait, and ends it by throwing. */
+    Line open(Runnable requireWanted) throws IOException;
+  }
 
   /** A handshake takes both ends as long as 20 MB, and far longer while their code is cold. */
   private static final Executor AFTER_LINGERING =
@@ -43,121 +42,102 @@ public final class Line implements AutoCloseable {
 
   private static final Queue<Spare> SPARES = new ConcurrentLinkedQueue<>();
 
-  private final Dial dial;
-  private final Socket socket;
-  private final DataInputStream in;
-  private final OutputStream out;
+  private final Endpoint endpoint;
+  private final Identity listener;
+  private final BlockingSocket socket;
+  private final ByteBuf body = ByteBufAllocator.DEFAULT.directBuffer();
   private int unanswered;
 
-  private Line(Dial dial, Socket socket, Socket layer) throws IOException {
-    this.dial = dial;
+  private Line(Endpoint endpoint, Identity listener, BlockingSocket socket) {
+    this.endpoint = endpoint;
+    this.listener = listener;
     this.socket = socket;
-    in = new DataInputStream(layer.getInputStream());
-    out = layer.getOutputStream();
   }
 
-  /**
-   * Connects, or takes a spare line. This, and each later read, fails if the peer is silent for so
-   * long.
-   */
-  public static Line open(Dial dial, Duration patience) throws IOException {
+  static Line open(Endpoint endpoint, NodeId to, Runnable requireWanted) throws IOException {
     for (Spare spare : SPARES.toArray(Spare[]::new)) {
-      if (spare.line().dial.equals(dial) && SPARES.remove(spare)) {
-        return spare.line();
+      Line line = spare.line();
+      if (line.endpoint.equals(endpoint)
+          && line.listener.peer().id().equals(to)
+          && SPARES.remove(spare)) {
+        line.socket.whileWaiting(requireWanted);
+        return line;
       }
     }
-    var socket = new BufferedSocket();
+    AddressBook.Entry address =
+        endpoint
+            .addresses()
+            .find(to)
+            .orElseThrow(() -> new IOException("it is not in the cluster file"));
+    var socket = new BlockingSocket(endpoint.engines());
     try {
-      socket.setTcpNoDelay(true);
-      socket.setSoTimeout((int) patience.toMillis());
-      socket.connect(dial.address().resolve(), (int) patience.toMillis());
-      var secure = new Line(dial, socket, authenticate(socket, dial));
-      return secure.greet(dial.hello()).encrypt() ? secure : new Line(dial, socket, socket);
+      socket.whileWaiting(requireWanted);
+      Identity found =
+          Identity.of((X509Certificate) socket.connect(address.resolve()).getPeerCertificates()[0]);
+      if (!found.peer().id().equals(to)) {
+        throw new IOException(found.peer().id() + " answers at its address");
+      }
+      greet(socket, endpoint.hello(Lane.BULK));
+      return new Line(endpoint, found, socket);
     } catch (IOException | RuntimeException e) {
       socket.close();
       throw e;
     }
   }
 
-  private static SSLSocket authenticate(Socket socket, Dial dial) throws IOException {
-    var tls =
-        (SSLSocket)
-            Credentials.read(Path.of(dial.credentials()))
-                .tls()
-                .getSocketFactory()
-                .createSocket(socket, dial.address().host(), dial.address().port(), false);
-    tls.setEnabledProtocols(new String[] {Connections.PROTOCOL});
-    tls.setSSLParameters(
-        new DirectSocket(socket.getLocalSocketAddress(), socket.getRemoteSocketAddress())
-            .nameIn(tls.getSSLParameters()));
-    tls.startHandshake();
-    Identity found = Identity.of((X509Certificate) tls.getSession().getPeerCertificates()[0]);
-    if (!found.peer().id().equals(dial.to()) || found.generation() < dial.address().generation()) {
-      throw new IOException("another machine answers at the address of " + dial.to());
-    }
-    return tls;
-  }
-
-  private Inbound.Welcome greet(Bytes hello) throws IOException {
-    Frame.of(Frame.Kind.HELLO, Hello.GREETING, hello).writeTo(out);
-    Frame.Head head = Frame.Head.readFrom(in);
-    byte[] body = in.readNBytes(head.bodyLength());
+  private static void greet(BlockingSocket socket, Bytes hello) throws IOException {
+    Frame.of(Frame.Kind.HELLO, Hello.GREETING, hello).writeTo(socket);
+    Frame.Head head = Frame.Head.readFrom(socket);
+    var body = new byte[head.bodyLength()];
+    socket.read(ByteBuffer.wrap(body));
     if (head.kind() != Frame.Kind.WELCOME) {
       throw new IOException("refused: " + new String(body, StandardCharsets.UTF_8));
     }
-    return Wire.decode(Inbound.Welcome.class, Bytes.wrap(body));
+    if (!Wire.decode(Inbound.Welcome.class, Bytes.wrap(body)).encrypt()) {
+      socket.stopEncrypting();
+    }
   }
 
   public void ask(long id, int group, Request<Bytes> request) throws IOException {
     unanswered++;
-    Frame.of(Frame.Kind.REQUEST, id, Envelope.of(group, request)).writeTo(out);
+    Frame.of(Frame.Kind.REQUEST, id, Envelope.of(group, request)).writeTo(socket);
   }
 
   /** Waits for the next answer, of whichever request. A request that failed fails the line. */
-  public Answer receive(byte[] into) throws IOException {
-    Frame.Head head = Frame.Head.readFrom(in);
-    while (head.kind() == Frame.Kind.PING || head.kind() == Frame.Kind.MESSAGE) {
-      in.skipNBytes(head.bodyLength());
-      head = Frame.Head.readFrom(in);
+  public Answer receive() throws IOException {
+    while (true) {
+      Frame.Head head = Frame.Head.readFrom(socket);
+      ByteBuffer into = body.ensureWritable(head.bodyLength()).nioBuffer(0, head.bodyLength());
+      socket.read(into);
+      if (endpoint.addresses().isReplaced(listener)) {
+        throw new IOException("another machine has taken its place");
+      } else if (head.kind() == Frame.Kind.ANSWER) {
+        unanswered--;
+        return new Answer(head.id(), into.flip());
+      } else if (head.kind() != Frame.Kind.PING && head.kind() != Frame.Kind.MESSAGE) {
+        throw new IOException("it sent a " + head.kind());
+      }
     }
-    if (head.kind() != Frame.Kind.ANSWER || head.bodyLength() > into.length) {
-      throw new IOException("it sent a %s of %d bytes".formatted(head.kind(), head.bodyLength()));
-    }
-    in.readFully(into, 0, head.bodyLength());
-    unanswered--;
-    return new Answer(head.id(), head.bodyLength());
   }
 
   /** Leaves the connection open for a while, for the next caller, unless it owes an answer. */
   @Override
-  public void close() throws IOException {
+  public void close() {
     if (unanswered > 0) {
-      socket.close();
+      end();
       return;
     }
     var spare = new Spare(this, System.nanoTime());
     SPARES.add(spare);
     AFTER_LINGERING.execute(() -> {
-      try {
-        if (SPARES.remove(spare)) {
-          socket.close();
-        }
-      } catch (IOException _) {
-        // Nothing was in flight.
+      if (SPARES.remove(spare)) {
+        end();
       }
     });
   }
 
-  /** TLS would otherwise make two system calls for every 16 KB. */
-  private static final class BufferedSocket extends Socket {
-    private @Nullable InputStream buffered;
-
-    @Override
-    public InputStream getInputStream() throws IOException {
-      if (buffered == null) {
-        buffered = new BufferedInputStream(super.getInputStream(), BUFFER_BYTES);
-      }
-      return buffered;
-    }
+  private void end() {
+    socket.close();
+    body.release();
   }
 }

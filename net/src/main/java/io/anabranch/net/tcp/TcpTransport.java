@@ -6,7 +6,6 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.base.version.Release;
 import io.anabranch.base.version.VersionGate;
-import io.anabranch.base.worker.Worker;
 import io.anabranch.net.Call;
 import io.anabranch.net.Done;
 import io.anabranch.net.Envelope;
@@ -18,7 +17,6 @@ import io.anabranch.net.Request;
 import io.anabranch.net.ServingTransport;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Witness;
-import io.anabranch.net.WorkerRoute;
 import io.anabranch.net.tls.Credentials;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -53,7 +51,6 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private final Endpoint endpoint;
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
-  private volatile @Nullable Worker worker;
 
   public TcpTransport(
       Credentials credentials, AddressBook addresses, Topology topology, Scheduler scheduler) {
@@ -185,23 +182,9 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
     return new ClientPorts(endpoint.promptThreads());
   }
 
-  /** Lets a worker call peers in this node's name. */
-  public void delegateTo(Worker nodesWorker) {
-    worker = nodesWorker;
-  }
-
   @Override
-  public Optional<WorkerRoute> workerRoute(NodeId to) {
-    Worker present = worker;
-    String credentials = endpoint.credentials().folder().toString();
-    return present == null
-        ? Optional.empty()
-        : endpoint
-            .addresses()
-            .find(to)
-            .map(address ->
-                new WorkerRoute(
-                    present, new Dial(to, address, credentials, endpoint.hello(Lane.BULK))));
+  public Optional<Line.Opener> linesTo(NodeId to) {
+    return Optional.of(requireWanted -> Line.open(endpoint, to, requireWanted));
   }
 
   @Override

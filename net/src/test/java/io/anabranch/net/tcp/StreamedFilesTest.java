@@ -3,15 +3,12 @@ package io.anabranch.net.tcp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CompletableFuture;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.base.version.Release;
 import io.anabranch.base.version.VersionGate;
-import io.anabranch.base.worker.NodeWorker;
-import io.anabranch.base.worker.ProcessWorker;
-import io.anabranch.base.worker.Worker;
-import io.anabranch.base.worker.WorkerSetup;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -39,14 +36,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node's worker fetches large files on connections of its own. */
+/** Large files come on lines of their own. */
 class StreamedFilesTest {
   private static final NodeId FIRST = new NodeId("first");
   private static final NodeId SECOND = new NodeId("second");
@@ -56,8 +52,6 @@ class StreamedFilesTest {
   private final Map<NodeId, TcpTransport> started = new HashMap<>();
   private final Set<String> streamed = ConcurrentHashMap.newKeySet();
   private final AtomicLong mostHeld = new AtomicLong();
-  private final NodeWorker inNode = new NodeWorker(scheduler.budget(), 2, 16 * MIB);
-  private Worker worker = inNode;
   private boolean encrypt = true;
   private volatile LongConsumer onProgress = _ -> {};
   @TempDir Path folder;
@@ -66,7 +60,6 @@ class StreamedFilesTest {
   @AfterEach
   void close() {
     started.values().forEach(TcpTransport::close);
-    worker.close();
   }
 
   @ParameterizedTest
@@ -83,23 +76,6 @@ class StreamedFilesTest {
   }
 
   @Test
-  void onlyFoldersThatWereCopiedCountTowardsStreaming() throws IOException {
-    write("a", 5 * MIB);
-    lend(FIRST, () -> false);
-    lend(SECOND, () -> true);
-    FileTransfer receiver = receiver(NodeKind.BRANCH_SHARD, 12 * MIB);
-    assertThatThrownBy(() -> fetch(receiver, "given-up", FIRST))
-        .isInstanceOf(FileTransfer.SourceGoneException.class);
-    for (String name : List.of("one", "one", "two")) {
-      fetch(receiver, name, SECOND);
-    }
-    assertThat(streamed).isEmpty();
-
-    fetch(receiver, "three", SECOND);
-    assertThat(streamed).containsOnly("a");
-  }
-
-  @Test
   void aLenderThatDiesInTheMiddleOfAFileCostsOnlyTime() throws IOException {
     write("a", 20 * MIB + 7);
     lend(FIRST, () -> true);
@@ -112,7 +88,7 @@ class StreamedFilesTest {
   @Test
   void aLeaseThatEndsInTheMiddleOfAFileFailsTheCopy() throws IOException {
     write("a", 20 * MIB);
-    var pieces = new AtomicInteger(30);
+    var pieces = new AtomicInteger(20);
     lend(FIRST, () -> pieces.getAndDecrement() > 0);
     assertThatThrownBy(() -> fetch(NodeKind.BRANCH_SHARD, FIRST))
         .isInstanceOf(FileTransfer.SourceGoneException.class);
@@ -120,33 +96,31 @@ class StreamedFilesTest {
   }
 
   @Test
-  void aWorkerThatIsKilledInTheMiddleOfAFileCostsOnlyTime() throws IOException {
-    worker =
-        new ProcessWorker(
-            scheduler.budget(),
-            inNode,
-            new WorkerSetup(folder.resolve("worker"), 160 * MIB, 2, true));
+  void aCopyThatIsCancelledLeavesASilentLenderWithoutAskingAgain() throws IOException {
     write("a", 20 * MIB);
-    var pieces = new AtomicInteger();
-    var killed = new AtomicInteger();
-    Set<ProcessHandle> others = ProcessHandle.current().children().collect(Collectors.toSet());
+    var asked = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Boolean>();
     lend(
         FIRST,
         () -> {
-          if (pieces.incrementAndGet() == 40) {
-            ProcessHandle.current()
-                .children()
-                .filter(child -> !others.contains(child) && child.destroyForcibly())
-                .forEach(_ -> killed.incrementAndGet());
-          }
-          return true;
+          asked.complete(null);
+          return released.join();
         });
-    fetch(NodeKind.BRANCH_SHARD, FIRST);
-    assertThat(killed).hasValue(1);
+    FileTransfer receiver = receiver(NodeKind.BRANCH_SHARD);
+    Path copy = folder.resolve("copy");
+    CompletableFuture<Void> fetch =
+        receiver.fetch(
+            List.of(FIRST), FileManifest.of("id", original), copy, () -> Priority.AWAITED, _ -> {});
+    asked.join();
+    fetch.cancel(false);
+    assertThat(scheduler.await(receiver.wholeFiles(copy))).isEmptyDirectory();
+
+    released.complete(true);
+    fetch(receiver, "copy", FIRST);
   }
 
   @Test
-  void aWorkerHasOnlyItsNodesRights() throws IOException {
+  void aLineHasOnlyItsNodesRights() throws IOException {
     write("a", 5 * MIB);
     lend(FIRST, () -> true);
     assertThatThrownBy(() -> fetch(NodeKind.BRANCH_GATEWAY, FIRST))
@@ -187,16 +161,14 @@ class StreamedFilesTest {
             () -> {});
   }
 
-  private FileTransfer receiver(NodeKind as, long bytesWorthStreaming) throws IOException {
-    TcpTransport transport = start(new NodeId("receiver"), as);
-    transport.delegateTo(worker);
+  private FileTransfer receiver(NodeKind as) throws IOException {
     return new FileTransfer(
-        transport, scheduler, FileTransfer.Purpose.SEED, 0, bytesWorthStreaming);
+        start(new NodeId("receiver"), as), scheduler, FileTransfer.Purpose.SEED, 0);
   }
 
   /** Fetches the folder, and checks the copy. */
   private void fetch(NodeKind as, NodeId... lenders) throws IOException {
-    fetch(receiver(as, 0), "copy", lenders);
+    fetch(receiver(as), "copy", lenders);
   }
 
   private void fetch(FileTransfer receiver, String name, NodeId... lenders) throws IOException {
