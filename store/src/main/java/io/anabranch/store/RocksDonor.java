@@ -1,5 +1,6 @@
 package io.anabranch.store;
 
+import io.anabranch.base.Caching;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
 import io.anabranch.base.Failpoints;
@@ -149,14 +150,14 @@ final class RocksDonor implements Store.Donor {
       return () -> false;
     }
     Path database = Folders.create(scratch.resolve("mix"));
-    List<String> seam = Failures.call(() -> mix.link(ofStaged.files(), own.files(), database));
+    Caching caching = target.cachingFor(mix.later().bytes());
+    Failures.run(() -> mix.link(ofStaged.files(), own.files(), database, caching));
     // Opening compares each file with the size and the identity that its lender recorded.
     try (Rocks mixed = new Rocks(database, tuning, Rocks.Use.COPY)) {
       // One replica's sequence numbers say nothing about the other's keys.
       if (mixed.families().deletesRanges(Space.RECORDS_FAMILY)) {
         return () -> false;
       }
-      seam.forEach(file -> mixed.families().sink(Space.RECORDS_FAMILY, file, Layers.BOTTOM));
       // The arrival must read each key from the topmost file, where a compaction goes by number.
       long family =
           target.families().importAtRest(mixed, Space.RECORDS_FAMILY, scratch.resolve("export"));

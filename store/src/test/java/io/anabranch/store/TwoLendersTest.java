@@ -3,6 +3,7 @@ package io.anabranch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.rocksdb.SstFileMetaData;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
@@ -60,6 +61,8 @@ class TwoLendersTest {
   private Replica mirror;
   private Lent early;
   private int repeats = 1;
+  private int firstGroup;
+  private int groups = GROUPS;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("twoLenders.seeds", 6));
@@ -154,12 +157,15 @@ class TwoLendersTest {
             try (var options =
                 new CompactRangeOptions()
                     .setChangeLevel(true)
-                    .setTargetLevel(Layers.BOTTOM)
+                    .setTargetLevel(6)
                     .setBottommostLevelCompaction(
                         CompactRangeOptions.BottommostLevelCompaction.kForce)) {
               db.compactRange(handleOf(lender), null, null, options);
             }
           });
+    }
+    if (random.nextInt(3) > 0) {
+      extendWithoutNumbers();
     }
     // Either may have the higher sequence numbers, or they are the same.
     Replica ahead = random.nextBoolean() ? one : other;
@@ -181,6 +187,38 @@ class TwoLendersTest {
     mirror.reshape(Map.of(ROOT, Tables.ROOT));
   }
 
+  /**
+   * Adds rising keys, as a load does. With no file below them they lose their sequence numbers at
+   * any level, and later compactions put them in files that lie on others.
+   */
+  private void extendWithoutNumbers() {
+    firstGroup = GROUPS;
+    write(3000, one, other);
+    firstGroup = 0;
+    groups = 2 * GROUPS;
+    for (Replica lender : List.of(one, other)) {
+      lender.store.flush();
+      rocksOf(lender)
+          .run(db -> {
+            var top = db.getColumnFamilyMetaData(handleOf(lender)).levels().getFirst().files();
+            try (var options = new CompactionOptions().setOutputFileSizeLimit(fileBytes())) {
+              db.compactFiles(
+                  options,
+                  handleOf(lender),
+                  top.stream().map(SstFileMetaData::fileName).toList(),
+                  List.of(0, 4, 5).get(random.nextInt(3)),
+                  0,
+                  null);
+            }
+          });
+    }
+  }
+
+  /** Returns that of one block, or of several. */
+  private long fileBytes() {
+    return random.nextBoolean() ? 1 : random.nextInt(40_000);
+  }
+
   private Replica replica(String name) {
     replicas.add(
         new Replica(
@@ -188,10 +226,10 @@ class TwoLendersTest {
     return replicas.getLast();
   }
 
-  private static MutableColumnFamilyOptions smallFiles() {
+  private MutableColumnFamilyOptions smallFiles() {
     return MutableColumnFamilyOptions.builder()
         .setDisableAutoCompactions(true)
-        .setTargetFileSizeBase(1)
+        .setTargetFileSizeBase(1 + fileBytes())
         .build();
   }
 
@@ -211,7 +249,7 @@ class TwoLendersTest {
             var files = level.files();
             var file =
                 files.get(level.level() == 0 ? files.size() - 1 : random.nextInt(files.size()));
-            try (var options = new CompactionOptions().setOutputFileSizeLimit(1)) {
+            try (var options = new CompactionOptions().setOutputFileSizeLimit(fileBytes())) {
               int to = Math.max(4, level.level() + 1);
               db.compactFiles(options, family, List.of(file.fileName()), to, 0, null);
             }
@@ -269,7 +307,7 @@ class TwoLendersTest {
       } else {
         fromLate.add(ofLate.removeFirst());
       }
-      mix = early.layers().share(fromEarly).under(late.layers().share(fromLate));
+      mix = early.layers().mix(fromEarly, late.layers(), fromLate);
     }
     return mix.orElseThrow();
   }
@@ -290,8 +328,8 @@ class TwoLendersTest {
 
   /** Writes in a stretch of the keys, so that files differ in their width. */
   private void write(int count, Replica... to) {
-    int width = count > 1000 ? GROUPS : 1 + random.nextInt(GROUPS);
-    int from = random.nextInt(GROUPS - width + 1);
+    int width = count > 1000 ? GROUPS : 1 + random.nextInt(groups);
+    int from = firstGroup + random.nextInt(groups - width + 1);
     List<Consumer<Batch>> changes = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       String text = Long.toString(random.nextLong()).repeat(repeats);

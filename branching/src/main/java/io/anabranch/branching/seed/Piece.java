@@ -113,7 +113,7 @@ final class Piece {
       return Optional.empty();
     }
     filesWithAGap = count;
-    return theirs.share(earlier.verifiedFiles()).under(own.share(verifiedFiles()));
+    return theirs.mix(earlier.verifiedFiles(), own, verifiedFiles());
   }
 
   private boolean canMix() {

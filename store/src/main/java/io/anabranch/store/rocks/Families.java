@@ -20,8 +20,6 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.rocksdb.*;
-import org.rocksdb.CompactionOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -323,18 +321,6 @@ public final class Families {
                 db.compactRange(handle, space.lowerBound(range), space.upperBound(range), options);
               }
             }));
-  }
-
-  /** Merges one file with those that it overlaps in a lower level. Blocks. */
-  public void sink(long family, String file, int level) {
-    rocks.run(db -> {
-      try (var options =
-          new CompactionOptions()
-              .setCompression(CompressionType.LZ4_COMPRESSION)
-              .setOutputFileSizeLimit(Tuning.FILE_BYTES)) {
-        db.compactFiles(options, handle(family), List.of(file), level, 0, null);
-      }
-    });
   }
 
   /** Keeps the number of open files in proportion to their bytes. */

@@ -56,6 +56,7 @@ final class BlockFile implements AutoCloseable {
 
   /** What a reader needs of a table's footer and properties. */
   record Contents(
+      Format.Handle properties,
       Format.Handle index,
       boolean indexKeysTagged,
       Format.@Nullable Handle filter,
@@ -100,6 +101,7 @@ final class BlockFile implements AutoCloseable {
       throw damaged("has an unknown kind of index");
     }
     return new Contents(
+        properties,
         index,
         require(properties, Format.INDEX_KEYS_UNTAGGED).varint() == 0,
         find(names, Format.FILTER).map(Format.Handle::read).orElse(null),
@@ -156,6 +158,12 @@ final class BlockFile implements AutoCloseable {
       }
       default -> throw damaged("has an unknown compression at " + handle.offset());
     }
+  }
+
+  /** Checks a block, and appends it to another table as it is stored. */
+  Format.Handle copy(Format.Handle handle, BlockOutput to) {
+    int at = check(handle);
+    return to.addStored(stored.bytes.array(), at, handle.size());
   }
 
   private void expect(int bytes) {

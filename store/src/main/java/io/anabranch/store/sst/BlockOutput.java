@@ -54,6 +54,13 @@ final class BlockOutput implements AutoCloseable {
     return seal(start, Format.UNCOMPRESSED);
   }
 
+  /** Adds another table's block, which is followed by the byte that names its compression. */
+  Format.Handle addStored(byte[] stored, int from, int length) {
+    int start = pending.length();
+    pending.bytes(stored, from, length);
+    return seal(start, stored[from + length]);
+  }
+
   /** Compresses the block, unless that saves less than an eighth. */
   Format.Handle addCompressed(byte[] block, int length) {
     int start = pending.length();

@@ -136,6 +136,10 @@ final class BlockReader {
     return block.length();
   }
 
+  int valueLength() {
+    return valueLength;
+  }
+
   Span value(Span into) {
     return into.set(in.array(), valueFrom, valueLength);
   }

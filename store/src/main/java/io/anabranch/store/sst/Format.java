@@ -36,6 +36,8 @@ final class Format {
   /** Each key of a data block ends in its sequence number, shifted over one byte for its kind. */
   static final int TAG_BYTES = Long.BYTES;
 
+  static final int RESTART_INTERVAL = 16;
+
   static final int DELETION = 0;
   static final int VALUE = 1;
 

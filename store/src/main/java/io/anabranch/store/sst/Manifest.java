@@ -51,7 +51,6 @@ final class Manifest {
    * One table.
    *
    * @param epoch rises towards the newer files of the top level
-   * @param numberless whether some of its entries have the sequence number zero
    * @param description its size, bounds and identity, as RocksDB encoded them
    */
   record Table(
@@ -61,12 +60,9 @@ final class Manifest {
       long bytes,
       Bytes first,
       Bytes last,
-      boolean numberless,
+      long firstSequence,
       long lastSequence,
       Bytes description) {}
-
-  /** A table of some folder, and the level that it gets in a new database. */
-  record Placed(Path folder, Table table, int level) {}
 
   private Manifest() {}
 
@@ -145,7 +141,7 @@ final class Manifest {
     long bytes = in.varint();
     Bytes first = userKey(text(in));
     Bytes last = userKey(text(in));
-    boolean numberless = in.varint() == 0;
+    long firstSequence = in.varint();
     long lastSequence = in.varint();
     long epoch = 0;
     for (long field = in.varint(); field != END_OF_FILE_FIELDS; field = in.varint()) {
@@ -153,7 +149,7 @@ final class Manifest {
       epoch = field == EPOCH_FIELD ? new Decoder().at(value, 0).varint() : epoch;
     }
     Bytes description = Bytes.wrap(Arrays.copyOfRange(in.array(), from, in.position() - 1));
-    return new Table(name, level, epoch, bytes, first, last, numberless, lastSequence, description);
+    return new Table(name, level, epoch, bytes, first, last, firstSequence, lastSequence, description);
   }
 
   private static byte[] text(Decoder in) {
@@ -165,7 +161,34 @@ final class Manifest {
     return Bytes.wrap(Arrays.copyOfRange(stored, 0, stored.length - Long.BYTES));
   }
 
-  /** Returns the name that {@link #create} gives the table at some place in its list. */
+  /** Describes what a cut has left of a table. */
+  static Table cut(Table whole, TableCut.Rest rest) {
+    var description = new Encoder().varint(rest.bytes());
+    text(description, bound(rest.first(), whole));
+    text(description, bound(rest.last(), whole));
+    description.varint(whole.firstSequence()).varint(whole.lastSequence());
+    return new Table(
+        whole.name(),
+        whole.level(),
+        whole.epoch(),
+        rest.bytes(),
+        userKey(rest.first().array()),
+        userKey(rest.last().array()),
+        whole.firstSequence(),
+        whole.lastSequence(),
+        Bytes.wrap(description.copy()));
+  }
+
+  /** The entries of an ingested file say zero, and have the number that the file was given. */
+  private static byte[] bound(Bytes stored, Table of) {
+    byte[] key = stored.array().clone();
+    int at = key.length - Format.TAG_BYTES;
+    long tag = (long) Format.LONG.get(key, at);
+    Format.LONG.set(key, at, Math.max(tag, (of.firstSequence() << Byte.SIZE) | (tag & 0xff)));
+    return key;
+  }
+
+  /** Returns the name under which {@link #create} expects the table at some place in its list. */
   static String nameAt(int place) {
     return name(FIRST_FILE + (long) place);
   }
@@ -174,22 +197,21 @@ final class Manifest {
     return "%06d.sst".formatted(number);
   }
 
-  /** Makes a database whose default family has links to these tables, the oldest first. */
-  static void create(Path database, List<Placed> tables) throws IOException {
+  /** Makes a database whose default family has these tables, the oldest first. */
+  static void create(Path database, List<Table> tables) throws IOException {
     var log = new Encoder();
     var start = new Encoder().varint(COMPARATOR);
     text(start, "leveldb.BytewiseComparator".getBytes(StandardCharsets.UTF_8));
     start.varint(LOG_NUMBER).varint(0).varint(NEXT_FILE).varint(FIRST_FILE + (long) tables.size());
     start
         .varint(LAST_SEQUENCE)
-        .varint(tables.stream().mapToLong(each -> each.table().lastSequence()).max().orElse(0));
+        .varint(tables.stream().mapToLong(Table::lastSequence).max().orElse(0));
     append(log, start.copy());
     long number = FIRST_FILE;
-    for (Placed each : tables) {
-      Files.createLink(database.resolve(name(number)), each.folder().resolve(each.table().name()));
+    for (Table each : tables) {
       var edit = new Encoder().varint(NEW_FILE).varint(each.level()).varint(number);
       // A field that comes twice has its later value.
-      edit.bytes(each.table().description().array()).varint(EPOCH_FIELD);
+      edit.bytes(each.description().array()).varint(EPOCH_FIELD);
       text(edit, new Encoder().varint(number++).copy());
       append(log, edit.varint(END_OF_FILE_FIELDS).copy());
     }

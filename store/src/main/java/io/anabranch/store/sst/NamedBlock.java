@@ -1,12 +1,41 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.store.rocks.Span;
+import java.util.stream.Collectors;
+import java.util.Locale;
+import java.security.SecureRandom;
 import java.nio.charset.StandardCharsets;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A block of values by name: a table's properties, or the list of its other special blocks. */
 final class NamedBlock {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private final SortedMap<String, Encoder> values = new TreeMap<>();
+
+  static NamedBlock read(BlockFile file, Format.Handle block) {
+    var read = new NamedBlock();
+    for (var entries = new BlockReader().load(file, block); entries.hasNext(); ) {
+      entries.next();
+      read.put(
+          new String(entries.key(), 0, entries.keyLength(), StandardCharsets.UTF_8),
+          new Encoder().bytes(entries.value(new Span()).copy().array()));
+    }
+    return read;
+  }
+
+  /** RocksDB keys its cache by these three properties, so they must be unique together. */
+  NamedBlock newIdentity() {
+    String session =
+        RANDOM
+            .ints(20, 0, Character.MAX_RADIX)
+            .mapToObj(digit -> Integer.toString(digit, Character.MAX_RADIX))
+            .collect(Collectors.joining());
+    return text("rocksdb.creating.db.identity", "anabranch")
+        .text("rocksdb.creating.session.identity", session.toUpperCase(Locale.ROOT))
+        .number("rocksdb.original.file.number", 1);
+  }
 
   NamedBlock put(String name, Encoder value) {
     values.put(name, value);

@@ -9,27 +9,22 @@ import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.Tuning;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the entries of one space, which come in order, as a table that RocksDB can ingest. */
 public final class TableWriter implements AutoCloseable {
   private static final int PARTITION_BYTES = 4 << 10;
-  private static final int RESTART_INTERVAL = 16;
   private static final int SHORT_KEY_BYTES = 64;
-  private static final SecureRandom RANDOM = new SecureRandom();
   private static final int EXTERNAL_FILE_VERSION = 2;
 
   /** A piece of the index or the filter, and a key at or above all that it covers. */
   private record Partition(Bytes lastKey, Bytes content) {}
 
   private final BlockOutput output;
-  private final BlockWriter data = new BlockWriter(RESTART_INTERVAL);
+  private final BlockWriter data = new BlockWriter(Format.RESTART_INTERVAL);
   private final BlockWriter index = new BlockWriter(1);
   private final @Nullable FilterWriter filter;
 
@@ -186,10 +181,7 @@ public final class TableWriter implements AutoCloseable {
         .text("rocksdb.block.based.table.decoupled.partitioned.filters", "1")
         .text("rocksdb.comparator", "leveldb.BytewiseComparator")
         .text("rocksdb.compression", "LZ4")
-        // RocksDB keys its cache by these three, so they must be unique together.
-        .text("rocksdb.creating.db.identity", "anabranch")
-        .text("rocksdb.creating.session.identity", sessionIdentity())
-        .number("rocksdb.original.file.number", 1)
+        .newIdentity()
         .number("rocksdb.format.version", Tuning.TABLE_VERSION)
         .number("rocksdb.key.largest.seqno", 0)
         .number("rocksdb.key.smallest.seqno", 0)
@@ -199,14 +191,6 @@ public final class TableWriter implements AutoCloseable {
             "rocksdb.raw.key.size",
             data.keyBytes() + entries * (Space.PREFIX_BYTES + Format.TAG_BYTES))
         .number("rocksdb.raw.value.size", entryBytes - data.keyBytes());
-  }
-
-  /** Returns 20 random digits in base 36. */
-  private static String sessionIdentity() {
-    return RANDOM
-        .ints(20, 0, Character.MAX_RADIX)
-        .mapToObj(digit -> Integer.toString(digit, Character.MAX_RADIX).toUpperCase(Locale.ROOT))
-        .collect(Collectors.joining());
   }
 
   @Override

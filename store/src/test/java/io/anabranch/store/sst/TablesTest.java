@@ -192,6 +192,67 @@ class TablesTest {
     });
   }
 
+  /** A family is mixed with itself, at keys that it has and at keys that it lacks. */
+  @ParameterizedTest
+  @ValueSource(strings = {"built", "built with a number", "compacted"})
+  void theTwoSidesOfACutAreTheTable(String origin) throws IOException {
+    RandomGenerator random = new SplittableRandom(origin.length());
+    NavigableMap<Bytes, Bytes> entries = entries(random, 30_000);
+    if (origin.equals("built with a number")) {
+      change(entries, 100, random);
+      Compactions.rewrite(rocks, space.family());
+    }
+    rocks.families().ingest(space.family(), List.of(write(entries, !origin.equals("built"))));
+    if (origin.equals("compacted")) {
+      try (View _ = rocks.view()) {
+        change(entries, 2, random);
+        Compactions.rewrite(rocks, space.family());
+      }
+    }
+    Path lent = folder.resolve("lent");
+    rocks.checkpoint(lent);
+    Layers layers = Layers.read(lent, Manifest.read(lent).keySet());
+    List<Bytes> keys = List.copyOf(entries.keySet());
+    for (Bytes seam :
+        List.of(keys.get(1), keys.get(random.nextInt(keys.size())), key(random), keys.getLast())) {
+      Path database = Files.createTempDirectory(folder, "mix");
+      new Layers.Mix(layers, layers, Bytes.wrap(space.stored(seam)))
+          .link(lent, lent, database, caching);
+      assertThat(Manifest.read(database)).hasSizeGreaterThan(layers.names().size());
+      try (Rocks mixed = new Rocks(database, tuning, Rocks.Use.COPY)) {
+        long family = rocks.families().importFrom(mixed, 0, database.resolve("export"));
+        space = new Space(family, SLOT);
+      }
+      List<TableFile> files = rocks.link(space.family(), _ -> true, database, "link.");
+      files.forEach(file -> TableCheck.verify(database.resolve(file.name()), caching, _ -> {}));
+      var all = List.copyOf(entries.entrySet());
+      assertThat(
+              read(new MergeScan(database, caching, files, space, KeyRange.ALL, MergeScan.LATEST)))
+          .isEqualTo(all);
+      try (View view = rocks.view()) {
+        assertThat(read(view.scan(space))).isEqualTo(all);
+        assertThat(read(view.scan(space, KeyRange.ALL, SpaceScan.Order.REVERSE)))
+            .isEqualTo(all.reversed());
+        entries.forEach((key, value) -> assertThat(view.get(space, key)).isEqualTo(value));
+      }
+      Compactions.rewrite(rocks, space.family());
+      assertThat(rocks.families().entriesInFiles(space.family())).isEqualTo(entries.size());
+    }
+  }
+
+  /** Overwrites or deletes about one in so many of the entries, and flushes. */
+  private void change(NavigableMap<Bytes, Bytes> entries, int oneIn, RandomGenerator random) {
+    Writes writes = new Writes(rocks);
+    for (Bytes key : List.copyOf(entries.keySet())) {
+      if (random.nextInt(oneIn) == 0) {
+        boolean deletes = random.nextInt(4) == 0;
+        writes.set(space, key, entries.compute(key, (_, _) -> deletes ? null : value(random)));
+      }
+    }
+    writes.commit();
+    rocks.families().flush();
+  }
+
   @Test
   void longKeysThatAreAlikeGetPackedIndexesWhichTheScanReads() {
     var random = new SplittableRandom(1);
