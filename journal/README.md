@@ -105,6 +105,8 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [the-join-and-the-flush](the-join-and-the-flush.md) | What a first copy waited for on real machines: a join below lesser work, a flush that was priced too high, and a lead that went back and forth |
 | [filling-from-the-leader](filling-from-the-leader.md) | After two lenders, followers take a snapshot of their leader, so production lends each table once |
 | [two-lenders](two-lenders.md) | Two replicas' files are stacked into one table, so a slow lender only sends less |
+| [cutting-the-seam](cutting-the-seam.md) | Their files are cut at one key, in place of a compaction |
+| [lines](lines.md) | Large files bypass Netty, and a branch node rehearses its first branch |
 | [one-copy](one-copy.md) | A first branch answers from one replica's copy |
 | [each-branch-pays](each-branch-pays.md) | Changes are priced before they are logged, and a branch that cannot pay is held |
 | [tables-by-demand](tables-by-demand.md) | A first branch answers before its large tables have come |

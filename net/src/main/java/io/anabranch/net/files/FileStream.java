@@ -1,6 +1,5 @@
 package io.anabranch.net.files;
 
-import io.anabranch.base.DirectFile;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.net.tcp.Line;
 import java.io.IOException;
@@ -14,8 +13,7 @@ import java.util.function.Supplier;
  * from which {@link FolderFetch} goes on by ordinary calls.
  */
 record FileStream(int group, String id, FileManifest.Entry file, Supplier<Priority> priority) {
-  private static final int PIECE_BYTES = Integer.getInteger("pb", 128) * DirectFile.PAGE_BYTES;
-  private static final int PIECES_IN_FLIGHT = Integer.getInteger("pf", 4);
+  private static final int PIECES_IN_FLIGHT = 4;
 
   /** Tells the listener the size of each piece that it has written. Blocks. */
   void receive(Line line, Draft draft, IntConsumer written) throws IOException {
@@ -23,7 +21,7 @@ record FileStream(int group, String id, FileManifest.Entry file, Supplier<Priori
     long asked = 0;
     while (asked < file.bytes() || !inFlight.isEmpty()) {
       while (asked < file.bytes() && inFlight.size() < PIECES_IN_FLIGHT) {
-        int length = (int) Math.min(PIECE_BYTES, file.bytes() - asked);
+        int length = (int) Math.min(Chunks.BYTES, file.bytes() - asked);
         var read =
             new Chunks.Read(
                 id, file.name(), asked, length, null, priority.get() == Priority.AWAITED);
