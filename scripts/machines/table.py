@@ -17,8 +17,8 @@ from statistics import mean, median
 # See journal/where-the-time-goes-in-0.5.0.md.
 LEAST_SECONDS_A_ROW, AT_ZLIB_MB_S = 0.62e-6, 56
 LAST_NAMED = 5
-SEEDING = r"Seeding shard (\d+) with (\d+) bytes"
-SEEDED = r"Shard (\d+) has its whole seed"
+SEEDING = r"Seeding shard (\d+) with (\d+) bytes from (?!rehearsal)"
+SEEDED = r"Shard (\d+) has its whole seed(?!.* rehearsal-)"
 BUILT = r"Built \d+ trees from (\d+) rows .*/shard-(\d+)/"
 HANDOVER = r"hands over to production\S+ for (\w+)"
 

@@ -1,7 +1,7 @@
 package io.anabranch.net;
 
-import io.anabranch.net.tcp.Line;
 import io.anabranch.net.tcp.AddressBook;
+import io.anabranch.net.tcp.Line;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

@@ -36,8 +36,9 @@ record GatewayService(Gateway gateway) implements Service {
     ClientTls tls = config.needsTls() ? new ClientTls(node.credentials().keys()) : null;
     ClientPorts ports = node.transport().clientPorts();
     // As on shard nodes, a cluster without replicas promises nothing of a restart.
-    if (config.cluster() == Cluster.PRODUCTION && node.cluster().replicas() > 1) {
-      GatewayRehearsal.run(ports, tls, node.folder().scratch());
+    if (node.cluster().replicas() > 1) {
+      GatewayRehearsal.run(
+          ports, tls, node.folder().scratch(), config.cluster() == Cluster.PRODUCTION);
     }
     var address = new SqlAddress(sqlAddress(config), config.needsTls());
     node.transport()

@@ -89,6 +89,9 @@ record ShardService(
       // A new leader would otherwise shake hands with every other leader at once, for seconds.
       node.keepConnectedToShards(Lane.FOREGROUND);
     }
+    if (!SharedMachine.hasProduction(node) && Memory.workerBytes(node.config()) > 0) {
+      warmUp.rehearseFirstBranch();
+    }
     node.keepConnectedToGateways();
     return new ShardService(node.transport().self(), held, warmUp, storage, scheduler);
   }

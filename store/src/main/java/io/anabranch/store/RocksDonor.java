@@ -1,8 +1,8 @@
 package io.anabranch.store;
 
-import io.anabranch.base.Caching;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
+import io.anabranch.base.Caching;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.store.rocks.Failures;

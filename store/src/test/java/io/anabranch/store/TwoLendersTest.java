@@ -3,7 +3,6 @@ package io.anabranch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.rocksdb.SstFileMetaData;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
@@ -38,6 +37,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.SstFileMetaData;
 
 /**
  * Two replicas flush and compact apart, and each lends some of its files. Whenever those leave no

@@ -1,11 +1,11 @@
 package io.anabranch.net.files;
 
-import io.anabranch.net.tcp.Line;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
+import io.anabranch.net.tcp.Line;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.anabranch.net.files;
 
-import io.anabranch.net.CallException;
-import io.anabranch.net.tcp.Line;
 import io.anabranch.base.Caching;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
@@ -9,7 +7,9 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.net.tcp.Line;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,5 @@
 package io.anabranch.net.tcp;
 
-import java.nio.ByteBuffer;
 import io.anabranch.base.Bytes;
 import io.anabranch.net.Envelope;
 import io.anabranch.net.Mark;
@@ -12,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.MessageToByteEncoder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -29,7 +29,9 @@ public final class Line implements AutoCloseable {
 
   /** Opens lines to one node. */
   public interface Opener {
-    /** Connects, or takes a spare line. The check runs during each wait, and ends it by throwing. */
+    /**
+     * Connects, or takes a spare line. The check runs during each wait, and ends it by throwing.
+     */
     Line open(Runnable requireWanted) throws IOException;
   }
 

@@ -79,10 +79,15 @@ public final class GatewayRehearsal {
     return time.elapsed().compareTo(limit) < 0;
   }
 
-  /** Blocks. A failure costs only speed. */
-  public static void run(ClientPorts ports, @Nullable ClientTls tls, Path scratch) {
+  /**
+   * Blocks. A failure costs only speed.
+   *
+   * @param compile whether to repeat the statements. Running each once only links its code.
+   */
+  public static void run(
+      ClientPorts ports, @Nullable ClientTls tls, Path scratch, boolean compile) {
     try {
-      new GatewayRehearsal(LIMIT).play(ports, tls, scratch);
+      new GatewayRehearsal(compile ? LIMIT : Duration.ZERO).play(ports, tls, scratch);
     } catch (SQLException | RuntimeException e) {
       LOG.warn("Could not rehearse serving clients", e);
     }

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /** Plays the parts of a gateway, the catalog and a mirror, so that a stage runs a leader's code. */
 final class LeaderRehearsal {
@@ -61,9 +62,7 @@ final class LeaderRehearsal {
   void rareSteps() {
     statements.contend(stage, stage::handOver);
     statements.bulk(BULK_ROWS);
-    long cut = ids.incrementAndGet();
-    askAll(new CutRequests.Hold(cut));
-    askAll(new CutRequests.Mark(cut));
+    cut(_ -> {});
     long switchId = arm(CHANGE);
     statements.singleRows();
     statements.transfer(() -> swap(switchId));
@@ -80,6 +79,25 @@ final class LeaderRehearsal {
       statements.rollBack();
       mirror.ask(0, new FeedRequests.ReadLog(database.session().positions().getFirst(), 0, 0));
     }
+  }
+
+  /** Makes a cut, once its id has been announced. */
+  void cut(LongConsumer announce) {
+    long cut = ids.incrementAndGet();
+    announce.accept(cut);
+    askAll(new CutRequests.Hold(cut));
+    askAll(new CutRequests.Mark(cut));
+  }
+
+  void load(int rows) {
+    statements.bulk(rows);
+  }
+
+  /** Commits a few writes, and returns the first shard's position. */
+  long write() {
+    statements.singleRows();
+    statements.transfer(() -> {});
+    return database.session().positions().getFirst();
   }
 
   private long arm(String ddl) {

@@ -4,11 +4,13 @@ import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.branching.BranchRole;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
+import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.net.memory.MemoryNetwork;
 import io.anabranch.protocol.DatabaseId;
@@ -24,6 +26,8 @@ import io.anabranch.raft.StateMachine;
 import io.anabranch.raft.log.FolderDisk;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.store.Storage;
@@ -33,9 +37,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * Two throwaway shards inside this process. They share only code with the real ones: their threads
@@ -46,6 +51,10 @@ final class Stage implements java.io.Closeable {
       List.of(
           List.of(new NodeId("rehearsal-1"), new NodeId("rehearsal-2")),
           List.of(new NodeId("rehearsal-3")));
+  private static final List<List<NodeId>> BRANCH_SHARDS =
+      List.of(
+          List.of(new NodeId("rehearsal-4"), new NodeId("rehearsal-5")),
+          List.of(new NodeId("rehearsal-6")));
   private static final RaftTuning SMALL_LOG = new RaftTuning(16 << 10, 1 << 20, 64 << 10, 4 << 20);
 
   private static final Duration LOOK_AGAIN = Duration.ofNanos(100_000);
@@ -54,7 +63,7 @@ final class Stage implements java.io.Closeable {
   private final SystemScheduler scheduler = new SystemScheduler();
   private final Storage storage = Storage.simulated(scheduler);
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
-  private final Map<NodeId, ShardServer> servers = new LinkedHashMap<>();
+  private final SequencedMap<NodeId, ShardServer> servers = new LinkedHashMap<>();
   private final Router gateway = join(NodeKind.PRODUCTION_GATEWAY);
   private final Router peer = join(NodeKind.PRODUCTION_SHARD);
 
@@ -64,12 +73,28 @@ final class Stage implements java.io.Closeable {
 
   /** Starts the shards, and returns a gateway's view of them. */
   DatabaseClient open() {
-    for (int shard = 0; shard < SHARDS.size(); shard++) {
-      for (NodeId member : SHARDS.get(shard)) {
-        start(shard, member);
-      }
-    }
+    var retention = new LogRetention(1 << 20, Duration.ofMinutes(1));
+    startAll(
+        NodeKind.PRODUCTION_SHARD,
+        SHARDS,
+        (host, transport) -> new ProductionRole(host, transport, retention));
     return new ClusterClient(gateway, scheduler).database(DatabaseId.PRODUCTION);
+  }
+
+  /** Starts a branch shard for each of those, and returns a gateway's way to them. */
+  Router openBranchShards() {
+    var topology = new Topology(SHARDS, BRANCH_SHARDS, List.of());
+    startAll(
+        NodeKind.BRANCH_SHARD,
+        BRANCH_SHARDS,
+        (host, transport) -> new BranchRole(host, transport, topology));
+    return joinBranchShards(NodeKind.BRANCH_GATEWAY);
+  }
+
+  /** Adds the one node of a kind that calls the branch shards. */
+  Router joinBranchShards(NodeKind kind) {
+    return new Router(
+        network.join(new NodeId("rehearsal-branch-" + kind), kind), scheduler, BRANCH_SHARDS);
   }
 
   Scheduler scheduler() {
@@ -102,34 +127,38 @@ final class Stage implements java.io.Closeable {
 
   @Override
   public void close() throws IOException {
-    servers.values().forEach(ShardServer::close);
+    servers.sequencedValues().reversed().forEach(ShardServer::close);
     network.close();
     storage.close();
     scheduler.shutDown();
     DurableFiles.delete(folder);
   }
 
-  private void start(int shard, NodeId member) {
-    Transport transport = network.join(member, NodeKind.PRODUCTION_SHARD);
-    var config =
-        new ShardConfig(
-            folder.resolve(member.name()),
-            shard,
-            NodeKind.PRODUCTION_SHARD,
-            SHARDS,
-            SHARDS.get(shard).getFirst(),
-            SMALL_LOG,
-            StagingLimits.DEFAULT);
-    var retention = new LogRetention(1 << 20, Duration.ofMinutes(1));
-    servers.put(
-        member,
-        ShardServer.start(
-            config,
-            transport,
-            scheduler,
-            storage,
-            host -> new ProductionRole(host, transport, retention),
-            Stage::openUnsynced));
+  private void startAll(
+      NodeKind kind, List<List<NodeId>> shards, BiFunction<ShardHost, Transport, ShardRole> role) {
+    for (int shard = 0; shard < shards.size(); shard++) {
+      for (NodeId member : shards.get(shard)) {
+        Transport transport = network.join(member, kind);
+        var config =
+            new ShardConfig(
+                folder.resolve(member.name()),
+                shard,
+                kind,
+                shards,
+                shards.get(shard).getFirst(),
+                SMALL_LOG,
+                StagingLimits.DEFAULT);
+        servers.put(
+            member,
+            ShardServer.start(
+                config,
+                transport,
+                scheduler,
+                storage,
+                host -> role.apply(host, transport),
+                Stage::openUnsynced));
+      }
+    }
   }
 
   /** Syncs for nothing would queue with those of the real log. */

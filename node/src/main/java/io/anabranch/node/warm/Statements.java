@@ -131,6 +131,11 @@ final class Statements {
     session.execute(select, Map.of(0, one)).close();
   }
 
+  /** Asks every shard for its first row. */
+  void firstRow() {
+    session.execute(select, Map.of(0, one.withLimit(1), 1, one.withLimit(1))).close();
+  }
+
   private Bytes newRow(int shard) {
     do {
       lastId++;

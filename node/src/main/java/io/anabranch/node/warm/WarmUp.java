@@ -31,6 +31,9 @@ public final class WarmUp implements AutoCloseable {
   /** A shard node's JVM optimizes a method after so many calls. */
   private static final int FEWEST_ROUNDS = 1_500;
 
+  /** The JVM first compiles a method after 256 calls. */
+  private static final int BRANCH_ROUNDS = 400;
+
   /** Leading so many does what a rehearsal would. */
   private static final int ENTRIES_THAT_WARM = 30_000;
 
@@ -64,10 +67,29 @@ public final class WarmUp implements AutoCloseable {
     scheduler.await(
         rehearse(
             Thread.NORM_PRIORITY,
-            rehearsal -> {
+            stage -> {
+              var rehearsal = new LeaderRehearsal(stage);
               rehearsal.round();
               rehearsal.rareSteps();
             }));
+  }
+
+  /**
+   * Has a first branch's code linked and compiled, with time that the node can spare. Left to that
+   * branch, this competes with its copy and holds up its first answer (journal/lines.md).
+   */
+  public synchronized void rehearseFirstBranch() {
+    rehearsing =
+        rehearse(
+            Thread.MIN_PRIORITY,
+            stage -> {
+              LOG.info("Rehearsing a first branch, between made-up nodes named rehearsal-N");
+              var rehearsal = new BranchRehearsal(stage);
+              for (int round = 0; round < BRANCH_ROUNDS && !closed; round++) {
+                rehearsal.round();
+              }
+              LOG.info("Ready for a first branch");
+            });
   }
 
   /**
@@ -117,7 +139,9 @@ public final class WarmUp implements AutoCloseable {
     } else {
       undecided = false;
       long start = scheduler.nanos();
-      rehearsing = rehearse(Thread.MIN_PRIORITY, rehearsal -> repeat(rehearsal, replicas, start));
+      rehearsing =
+          rehearse(
+              Thread.MIN_PRIORITY, stage -> repeat(new LeaderRehearsal(stage), replicas, start));
       // With no time to spare, even ending the rehearsal takes long.
       var warm = CompletableFuture.anyOf(rehearsing, scheduler.after(LONGEST));
       replicas.forEach(replica -> replica.coldUntil(warm));
@@ -146,14 +170,14 @@ public final class WarmUp implements AutoCloseable {
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
-  private CompletableFuture<?> rehearse(int priority, Consumer<LeaderRehearsal> play) {
+  private CompletableFuture<?> rehearse(int priority, Consumer<Stage> play) {
     return CompletableFuture.runAsync(
         () -> {
           Failpoints.ignoreThisThread();
           try (var stage = new Stage(folder)) {
-            play.accept(new LeaderRehearsal(stage));
+            play.accept(stage);
           } catch (IOException | RuntimeException e) {
-            LOG.warn("Could not rehearse leading a shard", e);
+            LOG.warn("Could not rehearse a shard's work", e);
           }
         },
         Thread.ofPlatform().daemon().name("rehearsal").priority(priority)::start);

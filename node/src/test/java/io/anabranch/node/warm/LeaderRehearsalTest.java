@@ -50,9 +50,18 @@ class LeaderRehearsalTest {
   }
 
   @Test
+  void goesThroughEveryStepOfAFirstBranch() throws IOException {
+    try (var stage = new Stage(folder.resolve("stage"))) {
+      new BranchRehearsal(stage).round();
+    }
+    assertThat(reached).contains("seed.adopted", "cut.marked", "store.joined", "feed.applied");
+  }
+
+  @Test
   void leavesNoFilesAndTripsNoFailpoint() {
     try (var warmUp = new WarmUp(folder.resolve("stage"), new SystemScheduler())) {
       warmUp.link();
+      warmUp.rehearseFirstBranch();
     }
     assertThat(reached).isEmpty();
     assertThat(folder).isEmptyDirectory();

@@ -149,7 +149,8 @@ final class Manifest {
       epoch = field == EPOCH_FIELD ? new Decoder().at(value, 0).varint() : epoch;
     }
     Bytes description = Bytes.wrap(Arrays.copyOfRange(in.array(), from, in.position() - 1));
-    return new Table(name, level, epoch, bytes, first, last, firstSequence, lastSequence, description);
+    return new Table(
+        name, level, epoch, bytes, first, last, firstSequence, lastSequence, description);
   }
 
   private static byte[] text(Decoder in) {

@@ -1,12 +1,12 @@
 package io.anabranch.store.sst;
 
 import io.anabranch.store.rocks.Span;
-import java.util.stream.Collectors;
-import java.util.Locale;
-import java.security.SecureRandom;
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** A block of values by name: a table's properties, or the list of its other special blocks. */
 final class NamedBlock {
