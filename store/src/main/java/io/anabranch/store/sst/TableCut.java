@@ -29,7 +29,7 @@ final class TableCut {
   record Rest(long bytes, Bytes first, Bytes last) {}
 
   /** An entry of an index. */
-  private record Listed(byte[] key, Format.Handle block) {}
+  private record Listed(Bytes key, Format.Handle block) {}
 
   private final BlockFile indexes;
   private final BlockFile data;
@@ -116,7 +116,7 @@ final class TableCut {
       List<Listed> kept = new ArrayList<>();
       for (Listed each : list(partition.block())) {
         Consumer<Format.Handle> keep = block -> kept.add(new Listed(each.key(), block));
-        if (beforeEdge && !isBelow(each.key(), each.key().length - tagBytes)) {
+        if (beforeEdge && !isBelow(each.key().array(), each.key().length() - tagBytes)) {
           beforeEdge = false;
           rewrite(each.block(), keep);
         } else if (beforeEdge == (side == Side.BELOW)) {
@@ -173,14 +173,14 @@ final class TableCut {
     List<Listed> all = new ArrayList<>();
     for (var reader = new BlockReader().load(indexes, index); reader.hasNext(); ) {
       Format.Handle block = reader.nextHandle();
-      all.add(new Listed(Arrays.copyOf(reader.key(), reader.keyLength()), block));
+      all.add(new Listed(Bytes.wrap(Arrays.copyOf(reader.key(), reader.keyLength())), block));
     }
     return all;
   }
 
   private Format.Handle writeIndex(List<Listed> listed) {
     var index = new BlockWriter(1);
-    listed.forEach(each -> index.add(each.key(), each.block()));
+    listed.forEach(each -> index.add(each.key().array(), each.block()));
     Encoder block = index.finish();
     return output.add(block.array(), block.length());
   }
