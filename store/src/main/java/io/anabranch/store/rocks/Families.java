@@ -38,6 +38,7 @@ public final class Families {
   private final Set<Long> resting = ConcurrentHashMap.newKeySet();
   private final LiveCompactions compactions = new LiveCompactions();
   private final LongKeys longKeys = new LongKeys();
+  private final TopLevel topLevel = new TopLevel();
   private final AtomicLong next;
 
   /** Keeps a family's handle open for readers that have no view. */
@@ -325,16 +326,20 @@ public final class Families {
 
   /** Keeps the number of open files in proportion to their bytes. */
   public void joinSmallFiles() {
-    joinInEach(SmallFiles::join);
+    joinInEach((db, family, handle) -> SmallFiles.join(db, handle, longKeys.fileBytes(family)));
   }
 
-  /** Keeps small flushes from setting off large compactions. */
+  /** Lets full flushes set off a compaction, and keeps small ones from it. */
   public void joinFlushedFiles() {
-    joinInEach(SmallFiles::joinFlushed);
+    joinInEach((db, family, handle) -> {
+      if (family == Space.LOG_FAMILY || !topLevel.mergeIfDue(db, family, handle)) {
+        SmallFiles.joinFlushed(db, handle, longKeys.fileBytes(family));
+      }
+    });
   }
 
   private interface Join {
-    void run(RocksDB db, ColumnFamilyHandle family, long fileBytes) throws RocksDBException;
+    void run(RocksDB db, long family, ColumnFamilyHandle handle) throws RocksDBException;
   }
 
   private void joinInEach(Join join) {
@@ -342,7 +347,7 @@ public final class Families {
       rocks.run(db -> {
         synchronized (joining) {
           if (handles.containsKey(family)) {
-            join.run(db, handle(family), longKeys.fileBytes(family));
+            join.run(db, family, handle(family));
           }
         }
       });

@@ -69,7 +69,8 @@ final class LongKeys {
                 Tuning.FILE_BYTES));
   }
 
-  private static void set(RocksDB db, ColumnFamilyHandle handle, String name, String value)
+  /** Changes an option of an open family. Blocks. */
+  static void set(RocksDB db, ColumnFamilyHandle handle, String name, String value)
       throws RocksDBException {
     try {
       db.setOptions(handle, option(name, value));

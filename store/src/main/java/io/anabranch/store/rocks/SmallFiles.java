@@ -22,7 +22,7 @@ final class SmallFiles {
   /** Bounds the work of one call, for a store that has gathered many. */
   private static final int LONGEST_RUN = 64;
 
-  /** With one more at the top level, RocksDB merges them all with the level below. */
+  /** With one more of their size at the top level, all are merged with the level below. */
   private static final int MOST_FLUSHED_FILES = 3;
 
   /** The flushed files that are joined take at most one part in so many of a full file. */

@@ -99,6 +99,7 @@ public final class Tuning implements AutoCloseable {
         .setWriteBufferSize(writeBufferBytes)
         .setArenaBlockSize(256 * KIB)
         .setMaxWriteBufferNumber(4)
+        .setLevel0FileNumCompactionTrigger(TopLevel.MOST_FILES)
         .setMaxBytesForLevelBase(256 * MIB)
         .setTargetFileSizeBase(FILE_BYTES)
         // Writes all over a table make files that span it. They are cut to overlap only this much,

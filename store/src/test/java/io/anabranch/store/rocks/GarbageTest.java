@@ -71,6 +71,33 @@ class GarbageTest {
     }
   }
 
+  @Test
+  void aSmallFlushDoesNotCountAsTheFourthFullOne() {
+    try (var tuning = new Tuning(8 * MIB, 128 * MIB, false);
+        var rocks = new Rocks(folder, tuning, Rocks.Use.SERVE)) {
+      Runnable flush =
+          () -> {
+            rocks.families().flushGently();
+            rocks.families().joinFlushedFiles();
+          };
+      for (int round = 0; round < 2; round++) {
+        for (int full = 0; full < 3; full++) {
+          write(rocks, LIVE, 4 * ROWS_IN_A_MIB, 1);
+          flush.run();
+        }
+        for (int small = 0; small < 8; small++) {
+          write(rocks, LIVE, 4 * ROWS_IN_A_MIB, ROWS_IN_A_MIB);
+          flush.run();
+          assertThat(rocks.compactionsDue()).isFalse();
+          assertThat(filesOnTop(rocks)).isEqualTo(4);
+        }
+        write(rocks, LIVE, 4 * ROWS_IN_A_MIB, 1);
+        flush.run();
+        Replica.until(() -> filesOnTop(rocks) == 0 && !rocks.compactionsDue());
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whatASmallMoveLeavesBehindIsCompactedAway(boolean crashedAfterDeleting) {
@@ -104,6 +131,7 @@ class GarbageTest {
       write(rocks, space, 80 * ROWS_IN_A_MIB, ROWS_IN_A_MIB / 2);
       rocks.families().flushGently();
     }
+    rocks.families().joinFlushedFiles();
   }
 
   private static void write(Rocks rocks, Space space, int rows, int step) {
