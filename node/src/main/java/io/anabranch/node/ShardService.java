@@ -61,7 +61,7 @@ record ShardService(
     SharedMachine.connect(node);
     scheduler.budget().buffers().takeFrom(MemoryAccount::countBuffers, MemoryAccount::spareBytes);
     List<Integer> shards = Placement.shardsOn(node.config(), node.topology());
-    scheduler.budget().turns().shareAmong(Math.max(1, shards.size()));
+    scheduler.budget().shareAmongShards(Math.max(1, shards.size()));
     Metrics.gauge("anabranch.background.processors", scheduler.budget(), Budget::processorsGranted);
     Metrics.gauge("anabranch.background.pace", scheduler.budget(), Budget::pace);
     var starting =

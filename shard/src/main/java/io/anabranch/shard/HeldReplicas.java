@@ -158,7 +158,7 @@ public final class HeldReplicas implements AutoCloseable {
             .filter(shard -> holders.get(shard).contains(transport.self()))
             .boxed()
             .toList();
-    scheduler.budget().turns().shareAmong(Math.max(1, wanted.size()));
+    scheduler.budget().shareAmongShards(Math.max(1, wanted.size()));
     boolean matched = true;
     for (int shard = 0; shard < holders.size() && !closed; shard++) {
       try {

@@ -25,7 +25,6 @@ import io.anabranch.store.rocks.Tuning;
 import io.anabranch.store.tree.Header;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -213,8 +212,10 @@ public final class Storage implements AutoCloseable {
         checkpoint,
         table -> {
           if (!verifiedFiles.contains(table.getFileName().toString())) {
-            Duration wait = budget.spend(priority.get(), Cost.CHECK, table.toFile().length());
-            Uninterruptibles.sleepUninterruptibly(wait);
+            for (long left = table.toFile().length(); left > 0; left -= MIB) {
+              Uninterruptibles.sleepUninterruptibly(
+                  budget.spend(priority.get(), Cost.CHECK, Math.min(left, MIB)));
+            }
             new FileCheck(table.toString(), bytes).runHere();
           }
         });

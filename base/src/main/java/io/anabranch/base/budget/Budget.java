@@ -134,6 +134,12 @@ public final class Budget {
     room.shareAmong(nodes);
   }
 
+  /** Hears how many shards have a replica on this node. */
+  public void shareAmongShards(int shards) {
+    turns.shareAmong(shards);
+    shares.shareAmong(shards);
+  }
+
   /** Pays for some bytes, and returns how long to wait before the next. */
   public Duration spend(Priority priority, Cost cost, long bytes) {
     return spendTime(priority, cost.nanos(countedBytes.applyAsLong(bytes)));

@@ -38,6 +38,16 @@ final class Shares {
   /** Meanwhile, and at any pace, they get this, so that a copy is not taken for dead. */
   private static final double WHILE_DEFERRED = 0.02;
 
+  /**
+   * On a machine without writes, fills that are put off get only this for each shard. Behind a
+   * tunnel a byte costs several times its price, and the full trickle took a seventh of an awaited
+   * build's processors (journal/stragglers.md).
+   */
+  private static final double FILL_WHILE_DEFERRED = 0.0015;
+
+  /** With less, a lender would keep a receiver's pieces until they are asked for again. */
+  private static final double LEAST_FILL = 0.004;
+
   /** A wait cannot be taken back when the pace recovers, so a low pace adds at most this to it. */
   private static final long LONGEST_BRAKING_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -69,6 +79,7 @@ final class Shares {
 
   private final Map<Priority, Share> shares = new EnumMap<>(Priority.class);
 
+  private volatile double fillTrickle = WHILE_DEFERRED;
   private boolean reserved;
 
   Shares(double allowance, long now) {
@@ -78,6 +89,11 @@ final class Shares {
       shares.put(priority, share);
     }
     divide(allowance, 1, true);
+  }
+
+  /** Hears how many shards have a replica on this node. */
+  void shareAmong(int shards) {
+    fillTrickle = Math.clamp(shards * FILL_WHILE_DEFERRED, LEAST_FILL, WHILE_DEFERRED);
   }
 
   /** Returns the nanoseconds until the work, and all before it at its priority, is paid for. */
@@ -148,7 +164,8 @@ final class Shares {
       Share share = of(priority);
       share.noteWorkAbove(workAbove);
       workAbove |= reserved || share.stepsOfClaimLeft > 0;
-      double least = Math.max(WHILE_DEFERRED, share.deferred ? 0 : pace * floor(priority));
+      double trickle = flatOut && priority == Priority.BEHIND ? fillTrickle : WHILE_DEFERRED;
+      double least = Math.max(trickle, share.deferred ? 0 : pace * floor(priority));
       share.granted =
           flatOut && claimed == 0 && priority != Priority.HOUSEKEEPING
               ? UNBOUNDED

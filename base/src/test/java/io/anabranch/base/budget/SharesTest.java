@@ -50,6 +50,18 @@ class SharesTest {
   }
 
   @Test
+  void fillsThatArePutOffTrickleByTheShardAndOnlyWhereNoWritesAre() {
+    shares.shareAmong(48);
+    step(2);
+    double ofMany = shares.granted(Priority.BEHIND);
+    shares.shareAmong(3);
+    step(2);
+    assertThat(shares.granted(Priority.BEHIND)).isPositive().isLessThan(ofMany / 4);
+    shares.divide(0, 1, false);
+    assertThat(shares.granted(Priority.BEHIND)).isEqualTo(ofMany);
+  }
+
+  @Test
   void workInBurstsCannotPutOffLesserWorkForEver() {
     for (int burst = 0; burst < 20; burst++) {
       for (int i = 0; i < 130; i++) {

@@ -87,6 +87,10 @@ public final class Switches {
 
   public CompletableFuture<Progress> begin(SwitchRequests.Begin request) {
     term.database(request.database());
+    if (!request.database().equals(DatabaseId.PRODUCTION)) {
+      // A statement waits for each step from here on, and fills would keep the machine full.
+      term.shard().scheduler().budget().awaitedWorkRuns();
+    }
     return begins.take(
         new SwitchKey(request.database(), request.switchId()),
         () ->
