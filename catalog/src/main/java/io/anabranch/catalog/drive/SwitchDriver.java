@@ -30,6 +30,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes a task's logged {@link Switch} through build, arm, decide and swap. Merges, DDL and rebases
@@ -109,6 +111,8 @@ final class SwitchDriver {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(SwitchDriver.class);
+
   static final Failure RIDER_LOST =
       Failure.of(
           new SqlException(
@@ -131,6 +135,7 @@ final class SwitchDriver {
   private final Shards shards;
   private final Forecast forecast = new Forecast();
   private final Patience patience;
+  private final Laps laps;
 
   /** The version of production's schema at which every shard last said that it was ready. */
   private long readyAtVersion;
@@ -149,6 +154,7 @@ final class SwitchDriver {
     this.database = task.database();
     this.shards = leader.shardsOf(database);
     this.patience = new Patience(leader.scheduler(), Patience.LIMIT);
+    this.laps = new Laps(leader.scheduler());
     this.unsent = term.state().findSwitch(task).isEmpty();
     this.hasStood = !unsent;
   }
@@ -174,9 +180,11 @@ final class SwitchDriver {
   }
 
   private void swap(Owner owner) {
+    laps.ended("plan");
     Failpoints.reach("catalog.switch.planned");
     while (true) {
       if (owner.clearToSwap(() -> build(owner))) {
+        laps.ended("build");
         Failpoints.reach("catalog.switch.built");
         Optional<Outcome> outcome =
             database.equals(DatabaseId.PRODUCTION)
@@ -184,6 +192,7 @@ final class SwitchDriver {
                     () -> stillReady(owner) ? Optional.of(attempt(owner)) : Optional.empty())
                 : Optional.of(attempt(owner));
         if (outcome.equals(Optional.of(Outcome.COMMIT))) {
+          LOG.info("A switch of {} took, in ms, {}", task.databaseName(), laps);
           return;
         }
         leader.backOff(task, current().attempts());
@@ -317,13 +326,15 @@ final class SwitchDriver {
         .ifPresent(reason -> {
           throw new Stopped(Failure.refused(reason));
         });
+    laps.ended("ask");
     try {
       List<Progress> reports =
           !change.differsByShard()
               ? shards.askAll(new SwitchRequests.Begin(database, change.id(), change.plan()))
               : shards.askEach(
                   shard -> new SwitchRequests.Begin(database, change.id(), change.planOf(shard)));
-      Failpoints.reach("catalog.switch.begun");
+      laps.ended("begin");
+Failpoints.reach("catalog.switch.begun");
       return reports;
     } catch (SqlException refusal) {
       throw new Stopped(Failure.of(refusal));
@@ -356,7 +367,8 @@ final class SwitchDriver {
         database.equals(DatabaseId.PRODUCTION)
             ? cuts.openAttempt(this::openAttempt)
             : openAttempt();
-    Failpoints.reach("catalog.switch.opened");
+    laps.ended("open");
+Failpoints.reach("catalog.switch.opened");
     long version =
         database.equals(DatabaseId.PRODUCTION)
             ? term.state().production().current().version()
@@ -371,7 +383,8 @@ final class SwitchDriver {
                     version,
                     cargo.isEmpty() || cargo.get(shard).isEmpty() ? null : cargo.get(shard)),
             ARM_PATIENCE);
-    Failpoints.reach("catalog.switch.armed");
+    laps.ended("arm");
+Failpoints.reach("catalog.switch.armed");
     Optional<Integer> against =
         votes.stream()
             .filter(vote -> vote.lacks(shard -> shard.phase() == Phase.ARMED))
@@ -418,10 +431,12 @@ final class SwitchDriver {
         shards.ask(
             SwitchRequests.DECISION_SHARD,
             new SwitchRequests.Decide(database, change.id(), change.openAttempt(), proposed));
-    Failpoints.reach("catalog.switch.decided");
+    laps.ended("decide");
+Failpoints.reach("catalog.switch.decided");
     List<Progress> finished =
         shards.askAll(
             new SwitchRequests.Finish(database, change.id(), change.openAttempt(), decided));
+    laps.ended("swap");
     // A deciding shard that was put back may have lost a COMMIT that another has obeyed.
     Outcome outcome = any(finished, Phase.SWAPPED) ? Outcome.COMMIT : decided;
     SwitchReport report = show(finished);
@@ -429,6 +444,7 @@ final class SwitchDriver {
       shards.witnessEachOther(database);
       owner.committed();
     }
+    laps.ended("witness");
     Failpoints.reach("catalog.switch.finished");
     term.update(draft -> {
       if (outcome == Outcome.COMMIT) {
@@ -437,6 +453,7 @@ final class SwitchDriver {
         draft.put(task, change.aborted(report.longestBlockMicros()));
       }
     });
+    laps.ended("record");
     Metrics.counter(
             "anabranch.catalog.swap.attempts", "outcome", outcome.name().toLowerCase(Locale.ROOT))
         .increment();
