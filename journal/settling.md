@@ -29,3 +29,22 @@ gave 45 s against 52 in one run each, and was not taken.
 
 The command above ran four times on each side of the change, in turn, on 16 quiet cores with `--warm-up 5 --idle 3`. It was settled after 12.2 to 18.3 s before and 11.1 to 16.2 s after, which is no clear gain.
 The slow case came in neither, so these runs cannot show that it is gone. Both sides had that day's other changes to sweeps and compactions.
+
+## The last 95 s at full size
+
+[At full size](full-size-after-the-first-changes.md) the last build ended after 287 s, and the cycle was settled after 383. Branch leaders changed 14 times in between, and we blamed that. **It was not the cause.**
+Those moves were for delays of 12 to 24 ms against 2, the branch machines were idle from 290 s on, and no move makes work. The benchmark's record of unsettled replicas shows one production leader, alone from 288 s to 383.
+
+It compacted, for 63 processor-seconds. So did 21 more of the 144 replicas, for 24 to 51, and they were the last 22 to settle. A replica without a compaction typically settled 11 to 13 s after the swap.
+RocksDB's threads woke on them as the merge began, at the pace of work that is put off, and took 0.4 to 0.6 cores once the build had ended. Its log was not kept, so the trigger is inferred:
+RocksDB merges the top level when it has four files, a load leaves [up to three full ones](own-families.md#small-flushes), and the cycle adds a small one with each seed, build and sweep. Joining small files cannot help when the first of them is the fourth.
+
+| Option | For and against |
+| --- | --- |
+| Settled no longer counts compactions | It would only hide the work, which also falls on a leader's writes |
+| RocksDB waits for eight files | The same edge comes at seven, and every scan reads more files |
+| Join the small file with the full ones | It comes too late, since RocksDB has begun. And a load would write its rows once more |
+| **Files count by their bytes** | Taken. RocksDB's trigger is eight files, and is set to four while they amount to 3.75 times the largest |
+
+The full files are still merged, after the fourth full flush, as they would be without a cycle. A mirror inherits its lender's top level, and is spared in the same way.
+`GarbageTest` shows the mechanism. The gain at full size was not measured when this was written.

@@ -334,7 +334,7 @@ final class SwitchDriver {
               : shards.askEach(
                   shard -> new SwitchRequests.Begin(database, change.id(), change.planOf(shard)));
       laps.ended("begin");
-Failpoints.reach("catalog.switch.begun");
+      Failpoints.reach("catalog.switch.begun");
       return reports;
     } catch (SqlException refusal) {
       throw new Stopped(Failure.of(refusal));
@@ -368,7 +368,7 @@ Failpoints.reach("catalog.switch.begun");
             ? cuts.openAttempt(this::openAttempt)
             : openAttempt();
     laps.ended("open");
-Failpoints.reach("catalog.switch.opened");
+    Failpoints.reach("catalog.switch.opened");
     long version =
         database.equals(DatabaseId.PRODUCTION)
             ? term.state().production().current().version()
@@ -384,7 +384,7 @@ Failpoints.reach("catalog.switch.opened");
                     cargo.isEmpty() || cargo.get(shard).isEmpty() ? null : cargo.get(shard)),
             ARM_PATIENCE);
     laps.ended("arm");
-Failpoints.reach("catalog.switch.armed");
+    Failpoints.reach("catalog.switch.armed");
     Optional<Integer> against =
         votes.stream()
             .filter(vote -> vote.lacks(shard -> shard.phase() == Phase.ARMED))
@@ -432,7 +432,7 @@ Failpoints.reach("catalog.switch.armed");
             SwitchRequests.DECISION_SHARD,
             new SwitchRequests.Decide(database, change.id(), change.openAttempt(), proposed));
     laps.ended("decide");
-Failpoints.reach("catalog.switch.decided");
+    Failpoints.reach("catalog.switch.decided");
     List<Progress> finished =
         shards.askAll(
             new SwitchRequests.Finish(database, change.id(), change.openAttempt(), decided));
