@@ -12,7 +12,9 @@ The client ends a late call by an interrupt, which a blocked write ignores, and 
 
 ## Fix
 
-Each put runs on a virtual thread, whose write heeds the interrupt.
+The store uses the SDK's default HTTP client, Apache's, which aborts the socket below TLS.
+
+0.5.0 ran each put on a virtual thread instead, whose write heeds the interrupt. That [could overflow the stack](late-put-overflows-the-stack.md).
 
 ## Tests
 

@@ -1,13 +1,11 @@
 package io.anabranch.backup.store;
 
-import io.anabranch.base.Futures;
 import io.anabranch.net.Done;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -18,7 +16,7 @@ import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsPro
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -42,19 +40,20 @@ public final class S3Store implements ObjectStore {
   }
 
   public S3Store(Location.S3 location, AwsCredentialsProvider keys) {
-    this(location, keys, UrlConnectionHttpClient.builder(), PATIENCE);
+    this(location, keys, Apache5HttpClient.builder(), PATIENCE);
   }
 
   S3Store(
       Location.S3 location,
       AwsCredentialsProvider keys,
-      UrlConnectionHttpClient.Builder http,
+      Apache5HttpClient.Builder http,
       Duration patience) {
     bucket = location.bucket();
     root = location.prefix().isEmpty() ? "" : location.prefix() + "/";
     client =
         S3Client.builder()
-            .httpClientBuilder(http)
+            // Nobody closes a store, and the reaper would keep each one's connections for good.
+            .httpClientBuilder(http.useIdleConnectionReaper(false))
             .defaultsMode(DefaultsMode.STANDARD)
             .credentialsProvider(keys)
             .region(Region.of(location.region()))
@@ -87,18 +86,10 @@ public final class S3Store implements ObjectStore {
     });
   }
 
-  /**
-   * The client ends a late call by interrupting its thread and closing its socket. With TLS the
-   * closing waits for a blocked write, and only a virtual thread's write heeds the interrupt.
-   */
   private PutObjectResponse send(String name, byte[] content, @Nullable String ifNoneMatch) {
-    RequestBody body = RequestBody.fromBytes(content);
-    return Futures.join(
-        CompletableFuture.supplyAsync(
-            () ->
-                client.putObject(
-                    put -> put.bucket(bucket).key(root + name).ifNoneMatch(ifNoneMatch), body),
-            Thread::startVirtualThread));
+    return client.putObject(
+        put -> put.bucket(bucket).key(root + name).ifNoneMatch(ifNoneMatch),
+        RequestBody.fromBytes(content));
   }
 
   @Override

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 
 class S3StoreTest {
   @TempDir Path folder;
@@ -55,7 +55,7 @@ class S3StoreTest {
                   Location.parse(
                       "s3://bucket/prefix?endpoint=https://127.0.0.1:" + server.getLocalPort()),
               StaticCredentialsProvider.create(AwsBasicCredentials.create("test", "test")),
-              UrlConnectionHttpClient.builder().tlsTrustManagersProvider(() -> trust),
+              Apache5HttpClient.builder().tlsTrustManagersProvider(() -> trust),
               Duration.ofSeconds(4));
 
       assertThatIOException()
