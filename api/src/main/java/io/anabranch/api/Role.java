@@ -15,5 +15,8 @@ public enum Role {
   DEVELOPER,
   /** Approves other people's merges. */
   @WireTag(0x2eb451)
-  APPROVER
+  APPROVER,
+  /** Queries on production, and no change. */
+  @WireTag(0x51c7e4)
+  READER
 }

@@ -25,6 +25,7 @@ import io.anabranch.catalog.moves.Registrar;
 import io.anabranch.catalog.service.ApiCall;
 import io.anabranch.catalog.service.ApiService;
 import io.anabranch.catalog.service.DdlService;
+import io.anabranch.catalog.service.LoginRecords;
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Nodes;
 import io.anabranch.catalog.state.Branch;
@@ -46,6 +47,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.control.LayoutRequests;
+import io.anabranch.protocol.control.RecordLogins;
 import io.anabranch.protocol.control.SeedRowRequests;
 import io.anabranch.protocol.control.SqlUsers;
 import io.anabranch.raft.Raft;
@@ -211,6 +213,10 @@ public final class Catalog implements AutoCloseable {
         SqlUsers.ReadVersion.class,
         GATEWAYS,
         (office, _, _) -> office.term().state().usersVersion());
+    catalog.serve(
+        RecordLogins.class,
+        GATEWAYS,
+        (office, gateway, request) -> LoginRecords.add(office.term(), gateway, request));
     catalog.serve(
         DdlRequests.CancelDdl.class,
         GATEWAYS,

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
     description = "Manage users and their tokens.")
 final class UserCommand extends Subcommand {
   private static final String ROLES =
-      "One or more of administrator, application, developer and approver.";
+      "One or more of administrator, application, reader, developer and approver.";
 
   record Removed(String name, boolean removed) {}
 

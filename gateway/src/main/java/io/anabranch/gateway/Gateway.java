@@ -3,6 +3,7 @@ package io.anabranch.gateway;
 import static io.anabranch.gateway.session.Settings.INITIAL;
 
 import io.anabranch.base.Scheduler;
+import io.anabranch.gateway.activity.LoginLog;
 import io.anabranch.gateway.activity.SessionDirectory;
 import io.anabranch.gateway.check.StatementCheck;
 import io.anabranch.gateway.frontend.Listener;
@@ -53,6 +54,7 @@ public final class Gateway implements AutoCloseable {
    * @param gateways all those of its cluster, in the order of the cluster file
    * @param usersFile where it notes the newest users that it has seen
    * @param statementsFile where it keeps the statistics of its statements
+   * @param recordsLogins false for a rehearsal, whose client reaches no real database
    */
   public record Settings(
       InetSocketAddress listen,
@@ -62,10 +64,11 @@ public final class Gateway implements AutoCloseable {
       TablePlacement placement,
       List<NodeId> gateways,
       @Nullable Path usersFile,
-      @Nullable Path statementsFile) {
+      @Nullable Path statementsFile,
+      boolean recordsLogins) {
     public Settings(
         InetSocketAddress listen, @Nullable ClientTls tls, boolean branches, Path scratch) {
-      this(listen, tls, branches, scratch, TablePlacement.SHARDED, List.of(), null, null);
+      this(listen, tls, branches, scratch, TablePlacement.SHARDED, List.of(), null, null, false);
     }
   }
 
@@ -136,6 +139,9 @@ public final class Gateway implements AutoCloseable {
             scheduler,
             messages,
             settings.usersFile(),
+            settings.recordsLogins()
+                ? new LoginLog(transport.self(), scheduler::nanos, scheduler::epochMillis)
+                : null,
             services);
     sessions.start();
     listener.start();

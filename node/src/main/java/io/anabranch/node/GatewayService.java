@@ -60,7 +60,8 @@ record GatewayService(Gateway gateway) implements Service {
                 .map(other -> new NodeId(other.id()))
                 .toList(),
             node.folder().users(),
-            node.folder().resolve("statements"));
+            node.folder().resolve("statements"),
+            true);
     return new GatewayService(
         Gateway.start(settings, node.topology(), node.transport(), ports, node.scheduler()));
   }

@@ -2,6 +2,7 @@ package io.anabranch.system;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +10,7 @@ import io.anabranch.testkit.cluster.CommandLine;
 import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.File;
+import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** Users with their own tokens, on the command line, in SQL and in the example for CI. */
 class AccessControlTest {
@@ -60,6 +63,62 @@ class AccessControlTest {
             .doesNotContain(developer, application, onBranch.getUserInfo().split(":")[1]);
       }
     }
+  }
+
+  @Test
+  void aReaderQueriesProductionChangesNothingAndIsRecorded() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE seen (id serial PRIMARY KEY, v int)",
+        "INSERT INTO seen (v) VALUES (7)");
+    String reader = addUser("analyst", "reader");
+    URI url = URI.create(as(reader, "url", PRODUCTION).output().strip());
+    try (var session = TestCluster.connect(url);
+        var statement = session.createStatement()) {
+      statement.execute("SET default_transaction_read_only = off");
+      for (String change :
+          List.of(
+              "INSERT INTO seen (v) VALUES (1)",
+              "UPDATE seen SET v = 2",
+              "DELETE FROM seen",
+              "TRUNCATE seen",
+              "WITH gone AS (DELETE FROM seen RETURNING v) SELECT * FROM gone",
+              "SELECT * FROM seen FOR UPDATE",
+              "SELECT nextval('seen_id_seq')",
+              "SELECT setval('seen_id_seq', 9)",
+              "COPY seen FROM STDIN",
+              "CREATE TABLE mine (id int PRIMARY KEY)",
+              "DROP TABLE seen")) {
+        assertThatExceptionOfType(SQLException.class)
+            .as(change)
+            .isThrownBy(() -> statement.execute(change))
+            .returns("42501", SQLException::getSQLState);
+      }
+      assertThat(statement.execute("EXPLAIN SELECT * FROM seen")).isTrue();
+      var copied = new StringWriter();
+      session.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY seen TO STDOUT", copied);
+      assertThat(copied).hasToString("1\t7\n");
+    }
+    assertThat(as(reader, "backfill", "UPDATE seen SET v = 3").errors()).contains("lacks the role");
+    assertThat(as(reader, "branch", "create", "mine").errors()).contains("lacks the role");
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(() ->
+            assertThat(cluster.ok("audit").get("entries"))
+                .filteredOn(entry -> entry.get("user").asText().equals("analyst"))
+                .singleElement()
+                .asString()
+                .contains("\"login\"", PRODUCTION, "from 127.0.0.1"));
+  }
+
+  @Test
+  void anApplicationThatBecomesAReaderLosesItsSessions() throws Exception {
+    URI url = URI.create(as(addUser("demoted", "application"), "url", PRODUCTION).output().strip());
+    try (var session = TestCluster.connect(url)) {
+      cluster.ok("user", "roles", "demoted", "--role", "reader");
+      await().atMost(Duration.ofSeconds(30)).until(() -> !session.isValid(5));
+    }
+    TestCluster.connect(url).close();
   }
 
   @Test

@@ -133,7 +133,11 @@ class MergeLifeCycleTest {
           await()
               .atMost(Duration.ofMinutes(1))
               .until(() ->
-                  cluster.ok("audit").at("/entries/0/action").asText().equals("merge.cancel"));
+                  cluster.ok("audit").findValuesAsText("action").stream()
+                      .filter(action -> !action.equals("login"))
+                      .findFirst()
+                      .orElseThrow()
+                      .equals("merge.cancel"));
         }
         assertThat(cancel.join().exitCode()).isZero();
         cancelAndApproveAgain();

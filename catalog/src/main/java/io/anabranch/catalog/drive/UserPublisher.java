@@ -38,7 +38,7 @@ public final class UserPublisher {
         new UserPublisher(
             leader,
             leader.production(),
-            user -> Optional.of(user.production()).filter(_ -> user.may(Role.APPLICATION))),
+            user -> Optional.of(user.production()).filter(_ -> user.mayReadProduction())),
         forBranches(leader));
   }
 
@@ -91,6 +91,10 @@ public final class UserPublisher {
     return shards.askWhoever(post, PATIENCE).size() == shards.count();
   }
 
+  private boolean onlyReads(User user) {
+    return !shards.equals(leader.branches()) && !user.may(Role.APPLICATION);
+  }
+
   ShardRequests.Notice notice(CatalogState state) {
     List<SqlUsers.SqlUser> users =
         state.users().values().stream()
@@ -98,7 +102,11 @@ public final class UserPublisher {
                 verifier
                     .apply(user)
                     .map(scram ->
-                        new SqlUsers.SqlUser(user.name(), user.may(Role.ADMINISTRATOR), scram))
+                        new SqlUsers.SqlUser(
+                            user.name(),
+                            user.may(Role.ADMINISTRATOR),
+                            scram,
+                            onlyReads(user) ? true : null))
                     .stream())
             .toList();
     return new ShardRequests.Notice(

@@ -7,6 +7,7 @@ import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.api.Users;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.UserPublisher;
 import io.anabranch.catalog.state.CatalogTerm;
@@ -178,6 +179,9 @@ final class Accounts {
       throw new ApiException(
           Kind.BAD_REQUEST,
           "give one or more of these roles: " + describe(EnumSet.allOf(Role.class)));
+    }
+    if (roles.contains(Role.READER) && !VersionGate.allows(7)) {
+      throw Guards.refused("the reader role needs: anabranch upgrade finish");
     }
     return EnumSet.copyOf(roles);
   }

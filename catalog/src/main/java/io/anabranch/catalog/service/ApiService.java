@@ -262,7 +262,7 @@ public final class ApiService {
     UnaryOperator<Object> shown = Redaction::of;
     try {
       Caller caller = authenticate(state, call);
-      if (caller.user().may(Role.DEVELOPER) || caller.user().may(Role.APPLICATION)) {
+      if (caller.user().may(Role.DEVELOPER) || caller.user().mayReadProduction()) {
         shown = UnaryOperator.identity();
       }
       return write(call, shown.apply(answer.apply(caller)));

@@ -23,7 +23,8 @@ final class Databases {
 
   static Messages.DatabaseUrl url(CatalogState state, Nodes nodes, Caller caller, String name) {
     boolean production = name.equals(CatalogState.PRODUCTION_NAME);
-    Routes.requireRole(caller, Set.of(production ? Role.APPLICATION : Role.DEVELOPER));
+    Routes.requireRole(
+        caller, production ? Set.of(Role.APPLICATION, Role.READER) : Set.of(Role.DEVELOPER));
     if (!production) {
       Guards.branch(state, name);
     }

@@ -23,6 +23,7 @@ final class Replay {
 
   private static final int KEPT_MERGES = 5_000;
   private static final int KEPT_AUDIT_ENTRIES = 10_000;
+  private static final int KEPT_LOGINS = 5_000;
 
   /** Results and merges may each hold megabytes of text, so their number is no bound. */
   private static final long KEPT_RESULT_CHARACTERS = 4 << 20;
@@ -140,8 +141,7 @@ final class Replay {
       case Edit.PutSilences put -> machines = state().machines().withSilences(put.silences());
       case Edit.RaiseVersion raise -> machines = state().machines().with(raise.level());
       case Edit.RenumberUsers(long version) -> usersVersion = version;
-      case Edit.Audit(AuditLog.Entry entry) ->
-          audit = bounded(with(audit, entry.sequence(), entry), KEPT_AUDIT_ENTRIES, _ -> true);
+      case Edit.Audit(AuditLog.Entry entry) -> audit(entry);
     }
   }
 
@@ -222,6 +222,18 @@ final class Replay {
     var copy = new LinkedHashMap<>(map);
     copy.remove(key);
     return Collections.unmodifiableSequencedMap(copy);
+  }
+
+  /** Logins have room of their own, so that no number of them pushes out a command. */
+  private void audit(AuditLog.Entry entry) {
+    boolean login = AuditLog.isLogin(entry);
+    Predicate<AuditLog.Entry> alike = other -> AuditLog.isLogin(other) == login;
+    int others = (int) audit.values().stream().filter(alike.negate()).count();
+    audit =
+        bounded(
+            with(audit, entry.sequence(), entry),
+            others + (login ? KEPT_LOGINS : KEPT_AUDIT_ENTRIES),
+            alike);
   }
 
   /** Drops the oldest entry that may go, once there are too many. */

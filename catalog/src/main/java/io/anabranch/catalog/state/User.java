@@ -12,6 +12,10 @@ public record User(
     return roles.contains(role) || roles.contains(Role.ADMINISTRATOR);
   }
 
+  public boolean mayReadProduction() {
+    return may(Role.APPLICATION) || may(Role.READER);
+  }
+
   public User with(Set<Role> next) {
     return new User(name, next, tokenHash, production, branch);
   }

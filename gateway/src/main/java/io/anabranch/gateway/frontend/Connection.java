@@ -163,6 +163,7 @@ final class Connection {
         && users
             .find(current.session().user())
             .filter(user -> user.verifier().equals(current.verifier()))
+            .filter(user -> user.mayWrite() || !current.session().mayWrite())
             .isEmpty()) {
       dismiss(
           new SqlException(
@@ -282,7 +283,7 @@ final class Connection {
           SqlState.INVALID_PASSWORD,
           "password authentication failed for user \"" + startup.user() + "\"",
           null,
-          "Production needs the application role and branches the developer role, and each has its own password: see `anabranch url`.");
+          "Production needs the application or reader role and branches the developer role, and each has its own password: see `anabranch url`.");
     }
     output.begin('R').int32(0).end();
     Session session =
@@ -291,9 +292,14 @@ final class Connection {
             id,
             startup.user(),
             () -> knowledge.users().isAdministrator(startup.user()),
+            knowledge.users().mayWrite(startup.user()),
             startup.database(),
             startup.settings(),
             output);
+    if (listener.logins != null && session.databaseId().equals(DatabaseId.PRODUCTION)) {
+      listener.logins.note(
+          session.user(), session.databaseName(), socket.client().getAddress().getHostAddress());
+    }
     var proved = new Login(session, verifier, knowledge);
     login = proved;
     listener.sessions.add(

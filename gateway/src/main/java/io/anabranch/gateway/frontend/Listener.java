@@ -3,6 +3,8 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.gateway.activity.LoginLog;
 import io.anabranch.gateway.activity.SessionDirectory;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MessageRoom;
@@ -45,6 +47,7 @@ public final class Listener implements AutoCloseable {
 
   private static final Duration CLIENT_CHECK_GAP = Duration.ofMillis(500);
   private static final Duration USER_CHECK_GAP = Duration.ofSeconds(3);
+  private static final Duration LOGIN_REPORT_GAP = Duration.ofMillis(250);
   private static final Duration NAME_CHECK_GAP = Duration.ofSeconds(2);
   private static final Duration HISTORY_CHECK_GAP = Duration.ofSeconds(3);
 
@@ -58,6 +61,7 @@ public final class Listener implements AutoCloseable {
   final @Nullable ClientTls tls;
   final MessageRoom messageRoom;
   final SessionDirectory sessions;
+  final @Nullable LoginLog logins;
   private final Supplier<Services> freshServices;
   private final ClientPorts.Port server;
   private final Map<Integer, Connection> connections =
@@ -74,11 +78,13 @@ public final class Listener implements AutoCloseable {
       Scheduler scheduler,
       MessageRoom messageRoom,
       @Nullable Path usersFile,
+      @Nullable LoginLog logins,
       Supplier<Services> freshServices) {
     Guest.requirePossible();
     this.scheduler = scheduler;
     this.freshServices = freshServices;
     this.tls = tls;
+    this.logins = logins;
     this.messageRoom = messageRoom;
     newestUsers = new NewestUsers(usersFile);
     knowledge = freshKnowledge();
@@ -93,6 +99,7 @@ public final class Listener implements AutoCloseable {
   public void start() {
     server.startAccepting();
     background("sql-users", this::watchUsers);
+    background("sql-logins", this::reportLogins);
     background("sql-names", this::watchNames);
     background("sql-history", this::watchHistory);
     background("sql-clients", this::watchClients);
@@ -206,6 +213,19 @@ public final class Listener implements AutoCloseable {
         LOG.debug("Cannot read the list of users", e);
       }
       scheduler.sleep(problem() == null ? USER_CHECK_GAP : PAUSE);
+    }
+  }
+
+  private void reportLogins() {
+    while (logins != null && server.isOpen()) {
+      try {
+        if (VersionGate.allows(7)) {
+          logins.report(knowledge().services().schemaChanges()::recordLogins);
+        }
+      } catch (SqlException e) {
+        LOG.debug("Cannot report logins", e);
+      }
+      scheduler.sleep(LOGIN_REPORT_GAP);
     }
   }
 

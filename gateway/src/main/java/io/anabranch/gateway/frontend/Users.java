@@ -77,6 +77,10 @@ final class Users {
     return known.find(name).filter(SqlUsers.SqlUser::administrator).isPresent();
   }
 
+  synchronized boolean mayWrite(String name) {
+    return newest.admit(known).find(name).filter(SqlUsers.SqlUser::mayWrite).isPresent();
+  }
+
   synchronized boolean isLoaded() {
     return knownVersion > 0;
   }

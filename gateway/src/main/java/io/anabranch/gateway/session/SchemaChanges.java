@@ -12,6 +12,7 @@ import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.control.DdlRequests;
+import io.anabranch.protocol.control.RecordLogins;
 import io.anabranch.protocol.control.SeedRowRequests;
 import io.anabranch.protocol.control.SqlUsers;
 import java.time.Duration;
@@ -99,6 +100,11 @@ public final class SchemaChanges {
   /** Returns the version of the catalog's users. It waits for a while, and then throws. */
   public long usersVersion() {
     return ask(new SqlUsers.ReadVersion(), false);
+  }
+
+  /** Waits for a while, and then throws. */
+  public void recordLogins(RecordLogins logins) {
+    ask(logins, false);
   }
 
   String newId() {

@@ -25,6 +25,7 @@ public final class Session {
   private final int id;
   private final String user;
   private final BooleanSupplier isAdministrator;
+  private final boolean mayWrite;
   private final String databaseName;
   private final DatabaseClient database;
   private final ShardSession shards;
@@ -43,6 +44,7 @@ public final class Session {
       int id,
       String user,
       BooleanSupplier isAdministrator,
+      boolean mayWrite,
       String databaseName,
       Settings settings,
       MessageWriter client) {
@@ -50,6 +52,7 @@ public final class Session {
     this.id = id;
     this.user = user;
     this.isAdministrator = isAdministrator;
+    this.mayWrite = mayWrite;
     requireRightTo(settings);
     this.databaseName = databaseName;
     this.database = services.databases().open(databaseName);
@@ -72,6 +75,11 @@ public final class Session {
 
   public String user() {
     return user;
+  }
+
+  /** Returns whether the user's roles allowed changes at login. */
+  public boolean mayWrite() {
+    return mayWrite;
   }
 
   void requireRightTo(Settings settings) {

@@ -295,6 +295,13 @@ public final class Work {
   }
 
   public void requireWritable(String command) {
+    if (!session.mayWrite()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to execute " + command,
+          "User " + session.user() + " may only read production.",
+          null);
+    }
     if (current.readOnly()) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION,

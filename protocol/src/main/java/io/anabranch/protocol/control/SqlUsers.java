@@ -3,6 +3,7 @@ package io.anabranch.protocol.control;
 import io.anabranch.net.Request;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who may open SQL sessions on one cluster. The catalog leaves it with every shard of that cluster
@@ -11,8 +12,21 @@ import java.util.Optional;
  * @param version rises with each change
  */
 public record SqlUsers(long version, List<SqlUser> users) {
-  /** A user whose roles allow SQL on this cluster. */
-  public record SqlUser(String name, boolean administrator, ScramVerifier verifier) {}
+  /**
+   * A user whose roles allow SQL on this cluster.
+   *
+   * @param onlyReads true or null, so that version 6 can read all others
+   */
+  public record SqlUser(
+      String name, boolean administrator, ScramVerifier verifier, @Nullable Boolean onlyReads) {
+    public SqlUser(String name, boolean administrator, ScramVerifier verifier) {
+      this(name, administrator, verifier, null);
+    }
+
+    public boolean mayWrite() {
+      return onlyReads == null;
+    }
+  }
 
   /** Asks the catalog for the version of its own users. */
   public record ReadVersion() implements Request<Long> {}

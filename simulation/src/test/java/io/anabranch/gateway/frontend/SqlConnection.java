@@ -61,7 +61,7 @@ public final class SqlConnection {
     this.services = services;
 
     var session =
-        new Session(services, 1, "admin", () -> false, database, Settings.INITIAL, output);
+        new Session(services, 1, "admin", () -> false, true, database, Settings.INITIAL, output);
     conversation = new Conversation(session, new StatementCache(), input, output);
   }
 
