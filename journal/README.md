@@ -61,6 +61,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [backlog-in-a-merge](backlog-in-a-merge.md) | Compactions wait for a build, and a busy leader's own build is waited for |
 | [leading-in-a-merge](leading-in-a-merge.md) | The lead goes to the first replica that has built, and what a handover costs on real machines |
 | [gathering-requests](gathering-requests.md) | A leader reads each request as it comes, and misses the cache without exceptions |
+| [waiting-for-a-quick-disk](waiting-for-a-quick-disk.md) | A leader waits for a quick disk, since a trip to another thread costs more |
 | [short-outages](short-outages.md) | Outages that Raft does not see |
 | [handshakes-at-failover](handshakes-at-failover.md) | Nodes stay connected, so a new leader needs no handshake |
 | [backlog-at-failover](backlog-at-failover.md) | A new leader takes resent writes a few at a time |

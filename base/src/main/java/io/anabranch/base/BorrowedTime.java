@@ -9,12 +9,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * shared by many tasks, and the threads can run side by side.
  */
 final class BorrowedTime {
-  /** Loops may borrow one part in so many of a thread's time. */
-  private static final int PARTS = 3;
+  /** Loops may borrow so much of a thread's time. */
+  private static final int PERCENT = 66;
 
   private static final long BURST_NANOS = Duration.ofMillis(30).toNanos();
 
-  /** A task that took so long has probably waited for a disk, and the next may wait for longer. */
+  /**
+   * A task that took far longer has probably waited for a disk, and the next may wait for longer.
+   * One that took about so long may only have lost its processor.
+   */
   private static final long STALL_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final int PARTS_AFTER_STALL = 100;
@@ -31,7 +34,7 @@ final class BorrowedTime {
 
   void charge(long startNanos, long endNanos) {
     long took = endNanos - startNanos;
-    long cost = took * (took < STALL_NANOS ? PARTS : PARTS_AFTER_STALL);
+    long cost = took * 100 / PERCENT + Math.max(0, took - STALL_NANOS) * PARTS_AFTER_STALL;
     long earliest = startNanos - BURST_NANOS;
     repaidAtNanos.updateAndGet(repaidAt -> (repaidAt - earliest < 0 ? earliest : repaidAt) + cost);
   }

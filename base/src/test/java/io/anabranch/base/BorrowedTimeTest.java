@@ -10,7 +10,7 @@ class BorrowedTimeTest {
   private final BorrowedTime borrowed = new BorrowedTime(0);
 
   @Test
-  void endlessWorkGetsAThirdOfTheTime() {
+  void endlessWorkGetsTwoThirdsOfTheTime() {
     int allowed = 0;
     for (long now = 0; now < 3000 * MILLISECOND; now += MILLISECOND) {
       if (borrowed.allows(now)) {
@@ -18,13 +18,19 @@ class BorrowedTimeTest {
         borrowed.charge(now, now + MILLISECOND);
       }
     }
-    assertThat(allowed).isBetween(1000, 1020);
+    assertThat(allowed).isBetween(1980, 2020);
   }
 
   @Test
   void aStallEndsBorrowingForAHundredTimesAsLong() {
-    borrowed.charge(0, 50 * MILLISECOND);
-    assertThat(borrowed.allows(4900 * MILLISECOND)).isFalse();
-    assertThat(borrowed.allows(5000 * MILLISECOND)).isTrue();
+    borrowed.charge(0, 60 * MILLISECOND);
+    assertThat(borrowed.allows(5000 * MILLISECOND)).isFalse();
+    assertThat(borrowed.allows(5100 * MILLISECOND)).isTrue();
+  }
+
+  @Test
+  void aLostTurnOnTheProcessorIsNoStall() {
+    borrowed.charge(0, 11 * MILLISECOND);
+    assertThat(borrowed.allows(100 * MILLISECOND)).isTrue();
   }
 }

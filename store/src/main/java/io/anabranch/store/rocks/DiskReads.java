@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Tells from a store's reads whether they go to the disk. RocksDB cannot say if a block is in the
  * page cache, and reading one that is costs less than a trip to another thread. So a store is cold
  * only while its reads wait for the disk for longer than its quick reads take, and for more than a
- * small part of the time. Any thread.
+ * small part of the time. {@link BriefWaits} count as quick reads. Any thread.
  */
 public final class DiskReads implements Residence {
   /** A read from the page cache takes a fifth of this, unless its thread has slept. */
@@ -42,6 +42,7 @@ public final class DiskReads implements Residence {
   private final BooleanSupplier usedDisk;
   private final AtomicLong paidOffAt;
   private final Set<Start> underWay = ConcurrentHashMap.newKeySet();
+  private final BriefWaits briefWaits;
   private volatile boolean cold;
 
   public DiskReads() {
@@ -52,6 +53,7 @@ public final class DiskReads implements Residence {
     this.nanos = nanos;
     this.usedDisk = usedDisk;
     paidOffAt = new AtomicLong(nanos.getAsLong());
+    briefWaits = new BriefWaits(nanos.getAsLong());
   }
 
   @Override
@@ -84,11 +86,15 @@ public final class DiskReads implements Residence {
   private void ended(long now, long took, boolean isLookup, @Nullable Runnable waited) {
     // On a busy machine most slow reads have only waited for a processor, or for its caches.
     if (took > SLOW_NANOS && (usedDisk.getAsBoolean() || (isLookup && took > SURELY_DISK_NANOS))) {
-      owe(now, took);
       if (waited != null) {
         waited.run();
       }
-    } else if (paidOffAt.get() - now > 0) {
+      if (!briefWaits.affords(now, took)) {
+        owe(now, took);
+        return;
+      }
+    }
+    if (paidOffAt.get() - now > 0) {
       paidOffAt.addAndGet(-PARTS * Math.min(took, SLOW_NANOS));
     }
   }

@@ -57,6 +57,38 @@ class DiskReadsTest {
   }
 
   @Test
+  void aQuickDiskIsWaitedForAlsoWhileTheProcessorIsBusy() {
+    for (int i = 0; i < 1_000; i++) {
+      read(3, MILLI / 4, MILLI);
+      read(1, 5 * MILLI, MILLI);
+      assertThat(reads.isCold()).isFalse();
+    }
+    assertThat(waits).isEqualTo(4_000);
+  }
+
+  @Test
+  void readsOfAQuickDiskOverlapOnceTheyWouldFillTheLoop() {
+    read(1_000, MILLI / 4, MILLI / 10);
+    assertThat(reads.isCold()).isTrue();
+    read(1_000, MILLI / 4, MILLI);
+    assertThat(reads.isCold()).isFalse();
+  }
+
+  @Test
+  void aQuickDiskThatTurnsSlowIsSoonLeftToOtherThreads() {
+    read(1_000, MILLI / 4, MILLI);
+    read(8, 5 * MILLI, MILLI);
+    assertThat(reads.isCold()).isTrue();
+  }
+
+  @Test
+  void aQuickDiskThatHangsIsWaitedForOnlyOnce() {
+    read(1_000, MILLI / 4, MILLI);
+    read(1, 20 * MILLI, MILLI);
+    assertThat(reads.isCold()).isTrue();
+  }
+
+  @Test
   void aSeekPastManyDeletedKeysIsNoSlowDisk() {
     var seek =
         new Miss.Seek(Space.SHARED_FAMILY, Bytes.EMPTY, Bytes.EMPTY, SpaceScan.Order.FORWARD);
