@@ -10,7 +10,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import net.jpountz.lz4.LZ4JNIFastResetCompressor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +17,8 @@ import org.jspecify.annotations.Nullable;
  * of the Raft log never waits behind much.
  */
 final class BlockOutput implements AutoCloseable {
-  /** Looking for a match at every other byte takes a fifth less time, for 3% more bytes. */
-  private static final int ACCELERATION = 2;
-
   private final FileChannel channel;
-  private final LZ4JNIFastResetCompressor compressor;
+  private final Packer packer;
   private final Encoder pending = new Encoder();
   private @Nullable DirectFile direct;
   private final int pieceBytes;
@@ -41,7 +37,7 @@ final class BlockOutput implements AutoCloseable {
         caching != Caching.CACHED
             ? Failures.call(() -> DirectFile.open(file, StandardOpenOption.WRITE))
             : null;
-    compressor = Format.LZ4.fastResetCompressor(ACCELERATION);
+    packer = new Packer();
   }
 
   long offset() {
@@ -62,16 +58,14 @@ final class BlockOutput implements AutoCloseable {
   }
 
   /** Compresses the block, unless that saves less than an eighth. */
-  Format.Handle addCompressed(byte[] block, int length) {
+  Format.Handle addCompressed(BlockWriter block) {
     int start = pending.length();
-    int room = compressor.maxCompressedLength(length);
-    pending.varint(length).reserve(room);
-    int size = compressor.compress(block, 0, length, pending.array(), pending.length(), room);
-    if (size > length - length / 8) {
+    int length = block.size();
+    packer.pack(block, pending.varint(length));
+    if (pending.length() - start > length - length / 8) {
       pending.length(start);
-      return add(block, length);
+      return add(block.bytes().array(), length);
     }
-    pending.length(pending.length() + size);
     return seal(start, Format.LZ4_COMPRESSED);
   }
 
@@ -127,7 +121,7 @@ final class BlockOutput implements AutoCloseable {
 
   @Override
   public void close() {
-    compressor.close();
+    packer.close();
     try {
       endData();
     } finally {

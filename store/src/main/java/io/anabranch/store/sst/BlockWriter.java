@@ -3,6 +3,7 @@ package io.anabranch.store.sst;
 import io.anabranch.base.Words;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Space;
+import java.util.Arrays;
 
 /**
  * Gathers one block. An entry leaves out the start that its key shares with the one before, except
@@ -18,6 +19,11 @@ final class BlockWriter {
   private final int restartInterval;
   private int untilRestart;
   private long keyBytes;
+
+  /** Where each of a space's entries has its tag. */
+  private int[] tags = {};
+
+  private int entries;
 
   BlockWriter(int restartInterval) {
     this.restartInterval = restartInterval;
@@ -48,6 +54,11 @@ final class BlockWriter {
     byte[] data = chunk.data();
     byte[] out = block.array();
     int at = block.length();
+    if (entries + to - from > tags.length) {
+      tags = Arrays.copyOf(tags, 2 * (entries + to - from));
+    }
+    int[] tagsAt = tags;
+    int before = entries - from - 1;
     int start = chunk.start(from);
     int split = chunk.split(from);
     for (int next = from + 1; ; next++) {
@@ -67,11 +78,13 @@ final class BlockWriter {
       Words.copy(data, start + shared, out, at, split - start - shared);
       at += split - start - shared + Format.TAG_BYTES;
       Words.set(out, at - Format.TAG_BYTES, Format.VALUE);
+      tagsAt[before + next] = at - Format.TAG_BYTES;
       Words.copy(data, split, out, at, end - split);
       at += end - split;
       keyBytes += split - start;
       if (next == to || at >= fullBytes) {
         block.length(at);
+        entries += next - from;
         return next;
       }
       int length = split - start;
@@ -133,7 +146,20 @@ final class BlockWriter {
         .fixed32(restarts.length() / Integer.BYTES);
   }
 
+  Encoder bytes() {
+    return block;
+  }
+
+  int[] tags() {
+    return tags;
+  }
+
+  int entries() {
+    return entries;
+  }
+
   void clear() {
+    entries = 0;
     block.length(0);
     restarts.length(0);
     untilRestart = 0;

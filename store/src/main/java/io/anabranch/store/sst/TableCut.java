@@ -151,8 +151,8 @@ final class TableCut {
       }
     }
     if (rest.size() > 0) {
-      Encoder whole = rest.finish();
-      keep.accept(output.addCompressed(whole.array(), whole.length()));
+      rest.finish();
+      keep.accept(output.addCompressed(rest));
     }
   }
 

@@ -120,7 +120,7 @@ public final class TableWriter implements AutoCloseable {
     Encoder block = data.finish();
     largestBlock = Math.max(largestBlock, block.length());
     indexBytes += lastKey.length;
-    index.add(lastKey, output.addCompressed(block.array(), block.length()));
+    index.add(lastKey, output.addCompressed(data));
     data.clear();
     blocks++;
     if (index.size() >= partitionBytes) {
