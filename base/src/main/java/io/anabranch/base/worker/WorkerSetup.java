@@ -28,8 +28,9 @@ public record WorkerSetup(Path folder, long memoryBytes, int processors, boolean
     return List.of(("setpriv --pdeathsig KILL " + rank).split(" "));
   }
 
+  /** A task waits for the disk for a fifth of its time, so two often do at once. */
   int threads() {
-    return Math.clamp(heapBytes() / LEAST_HEAP_OF_A_TASK, 1, Places.countFor(processors));
+    return Math.clamp(heapBytes() / LEAST_HEAP_OF_A_TASK, 1, Places.countFor(processors + 1));
   }
 
   int taskBytes() {

@@ -98,14 +98,14 @@ final class BulkLoad {
           (long) (sourceBytes * build.members().stream().mapToDouble(BulkLoad::diskShare).sum()));
       long rangeBytes = Ranges.targetBytes(sourceBytes, runner.workers());
       return new Plan(
-          Ranges.between(aligned(view, Ranges.cuts(rocks, view, source, rangeBytes))), rangeBytes);
+          Ranges.between(aligned(view, Ranges.cuts(rocks, view, source, rangeBytes, runner.workers()))), rangeBytes);
     }
   }
 
   /** Guesses a member's size against the source's. Room is checked again before each file. */
   private static double diskShare(Build.Member member) {
     return switch (member.definition()) {
-      case TreeDef.Rows rows -> Translator.keepsKey(rows.mapping()) ? 1.1 : 2.5;
+      case TreeDef.Rows rows -> Translator.keepsKey(rows.mapping()) ? 1.3 : 2.7;
       case TreeDef.Entries _ -> 0.3;
       case TreeDef.Rule _ -> 0;
     };

@@ -17,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a space into ranges of about equal size by halving its keys, which reads almost nothing.
+ * Splits a space into ranges by halving its keys, which reads almost nothing.
  */
 final class Ranges {
   private static final long MOST_BYTES = 64 << 20;
@@ -25,6 +25,9 @@ final class Ranges {
 
   /** Pieces are joined into ranges, so finer ones give more even ranges. */
   private static final int PIECES_PER_RANGE = 8;
+
+  /** Ranges shrink towards the end, down to this fraction, so that all threads end together. */
+  private static final int SMALLEST_ONE_IN = 6;
 
   private Ranges() {}
 
@@ -36,7 +39,10 @@ final class Ranges {
   }
 
   /** Returns, in order, the keys at which to cut. */
-  static List<Bytes> cuts(Rocks rocks, View view, Space space, long targetBytes) {
+  static List<Bytes> cuts(Rocks rocks, View view, Space space, long usualBytes, Workers workers) {
+    long leastBytes = Math.max(workers.leastRangeBytes(), usualBytes / SMALLEST_ONE_IN);
+    long left = rocks.size(space, KeyRange.ALL);
+    long targetBytes = usualBytes;
     List<Bytes> cuts = new ArrayList<>();
     Deque<KeyRange> pieces = new ArrayDeque<>(List.of(KeyRange.ALL));
     long gathered = 0;
@@ -55,6 +61,8 @@ final class Ranges {
       gathered += size;
       if (gathered >= targetBytes && piece.to() != null) {
         cuts.add(piece.to());
+        left -= gathered;
+        targetBytes = Math.max(leastBytes, Math.min(usualBytes, left / workers.worker().threads()));
         gathered = 0;
       }
     }
