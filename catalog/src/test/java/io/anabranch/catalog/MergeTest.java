@@ -8,6 +8,8 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.MergeStatus.Work;
 import io.anabranch.api.Problem.Kind;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.base.SqlState;
 import java.time.Duration;
 import java.util.List;
@@ -196,6 +198,24 @@ class MergeTest extends CatalogFixture {
         .containsExactly(false, false, true, true);
     assertThat(neither.rows()).isZero();
     assertThat(index.scannedTables()).containsExactly("t");
+  }
+
+  @Test
+  void aNarrowerNumberIsOnlyScannedUnlessItIsAKeyOrItsTableLosesAColumn() {
+    catalog.ddl(
+        "production", "CREATE TABLE u (id int, part bigint, n bigint, v text, PRIMARY KEY (id, part))");
+
+    assertThat(estimateOf("early", "ALTER TABLE u ALTER n TYPE int").work()).isEqualTo(Work.COPY);
+    new VersionGate(Release.VERSIONS, VersionGate.Level.of(7), _ -> {}).install();
+    try {
+      assertThat(estimateOf("alone", "ALTER TABLE u ALTER n TYPE int").work()).isEqualTo(Work.SCAN);
+      assertThat(estimateOf("key", "ALTER TABLE u ALTER part TYPE int").work())
+          .isEqualTo(Work.COPY);
+      assertThat(estimateOf("drop", "ALTER TABLE u ALTER n TYPE int, DROP v").work())
+          .isEqualTo(Work.COPY);
+    } finally {
+      VersionGate.unsaved(Release.VERSIONS).install();
+    }
   }
 
   @Test

@@ -92,6 +92,44 @@ class RevertTest {
   }
 
   @Test
+  void narrowerNumbersAreCheckedWhereTheyLieAndWidenAgain() throws SQLException {
+    run(
+        PRODUCTION,
+        "CREATE TABLE @ (id int PRIMARY KEY, n bigint NOT NULL, m bigint, price numeric(12,2))",
+        "CREATE INDEX ON @ (n)",
+        "INSERT INTO @ SELECT i, i, -i, i / 4.0 FROM generate_series(1, 3) i");
+    cluster.ok("branch", "create", name + "_older");
+    cluster.ok("branch", "create", name);
+    run(
+        name,
+        "ALTER TABLE @ ALTER n TYPE int, ALTER m TYPE smallint USING m::smallint, ALTER price TYPE numeric(4,2)");
+    run(PRODUCTION, "INSERT INTO @ VALUES (4, 5000000000, 0, 0), (5, 0, 40000, 0), (6, 0, 0, 100)");
+    assertThat(cluster.ok("merge", "request", name).at("/estimate/work").asText()).isEqualTo("scan");
+    cluster.ok("merge", "approve", name);
+    Outcome blocked = cluster.run("merge", "apply", name);
+    assertThat(blocked.exitCode()).isEqualTo(3);
+    assertThat(blocked.json().findValues("key").stream().map(key -> key.get("id").asInt()))
+        .containsExactlyInAnyOrder(4, 5, 6);
+
+    run(PRODUCTION, "DELETE FROM @ WHERE id > 3");
+    cluster.ok("merge", "apply", name);
+    assertThatThrownBy(() -> run(PRODUCTION, "UPDATE @ SET n = 5000000000"))
+        .hasMessageContaining("integer out of range");
+    run(PRODUCTION, "UPDATE @ SET n = 7 WHERE id = 3");
+    List<String> rows = List.of("1|1|-1|0.25", "2|2|-2|0.50", "3|7|-3|0.75");
+    for (String branch : List.of(name, name + "_older")) {
+      cluster.ok("branch", "wait", branch);
+      assertThat(cluster.query(branch, "SELECT * FROM " + name + " ORDER BY id")).isEqualTo(rows);
+      cluster.ok("branch", "verify", branch);
+    }
+
+    cluster.ok("merge", "revert", name);
+    assertThat(read("SELECT * FROM @ ORDER BY id")).isEqualTo(rows);
+    run(PRODUCTION, "UPDATE @ SET n = 5000000000, m = 40000, price = 100 WHERE n = 7");
+    assertThat(read("SELECT id FROM @ WHERE n = 5000000000")).containsExactly("3");
+  }
+
+  @Test
   void aFillIsOnlyForValuesThatHaveNoWayBack() throws SQLException {
     run(
         PRODUCTION,

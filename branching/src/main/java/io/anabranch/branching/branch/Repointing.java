@@ -2,6 +2,7 @@ package io.anabranch.branching.branch;
 
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.model.change.Fallibility;
+import io.anabranch.model.change.Narrowings;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
@@ -110,7 +111,7 @@ final class Repointing {
       TableChange.Altered change,
       Placement production,
       SwitchPlan.Anchor anchor) {
-    if (table.equals(change.after()) && base.mapping().equals(change.rows())) {
+    if (table.equals(change.after()) && base.mapping().equals(Narrowings.plain(change).rows())) {
       RowMapping same = RowMapping.identity(table.layout());
       return Optional.of(new BaseTable(table, production.rows(), same, null, production));
     }

@@ -146,7 +146,7 @@ final class HeadStartDriver {
     if (heir.cancelled()
         || MergeDriver.isBeingRebased(state, merge)
         || !MergeDriver.gives(diff, StoredChanges.visible(built.plan().change()))
-        || !Keeping.stored(state, kept.change()).equals(built.plan().change())
+        || !Keeping.storedMerge(state, kept.change()).equals(built.plan().change())
         || !Objects.equals(built.seeding(), SeedCourier.parents(leader, state, merge, diff))
         || !Approvals.uncovered(state, merge, diff).isEmpty()
         || new ProductionQueue(state)

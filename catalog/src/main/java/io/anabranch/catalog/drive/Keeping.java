@@ -1,6 +1,7 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
@@ -12,6 +13,7 @@ import io.anabranch.catalog.state.Task;
 import io.anabranch.model.change.ChildMarks;
 import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.KeptMerge;
+import io.anabranch.model.change.Narrowings;
 import io.anabranch.model.change.ObjectChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
@@ -52,13 +54,22 @@ final class Keeping {
     return StoredChanges.startingFrom(tables, change);
   }
 
+  /** Does the same for a merge, whose shards check a narrower number where it lies. */
+  static SchemaChange storedMerge(CatalogState state, SchemaChange change) {
+    return stored(state, narrowedInPlace(change));
+  }
+
+  private static SchemaChange narrowedInPlace(SchemaChange change) {
+    return VersionGate.allows(7) ? Narrowings.exact(change) : change;
+  }
+
   /** Plans a merge's switch, which keeps what its revert needs unless it was told not to. */
   static SwitchPlan planMerge(Draft draft, long mergeId, SchemaChange change, long seed) {
     CatalogState state = draft.state();
     long version = state.production().current().version();
     RevertWindow window = state.windows().get(mergeId);
     if (window == null || window.length().isZero()) {
-      return new SwitchPlan(version, stored(state, change), null);
+      return new SwitchPlan(version, storedMerge(state, change), null);
     }
     KeptMerge kept = keep(draft, change, seed);
     draft.put(window.with(kept));
@@ -76,7 +87,7 @@ final class Keeping {
   static SwitchPlan revertible(CatalogState state, KeptMerge kept) {
     return SwitchPlan.revertible(
         state.production().current().version(),
-        stored(state, kept.change()),
+        storedMerge(state, kept.change()),
         CheapChanges.ofRevert(kept.revert(Map.of(), false)));
   }
 
@@ -93,7 +104,7 @@ final class Keeping {
             .filter(window -> window.length().isZero())
             .isPresent();
     if (keepsNothing) {
-      return change;
+      return narrowedInPlace(change);
     }
     var unusedIds = new AtomicLong(Long.MAX_VALUE);
     KeptMerge kept =
@@ -107,7 +118,7 @@ final class Keeping {
               "the revert of %s cannot be planned: %s. Merge its edits in several steps"
                   .formatted(branch.name(), unplanned.getMessage())));
     }
-    return kept.change();
+    return narrowedInPlace(kept.change());
   }
 
   /** Records a swap of production, which ends the chance to revert earlier merges of its tables. */

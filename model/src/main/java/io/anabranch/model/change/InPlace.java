@@ -90,7 +90,7 @@ public record InPlace(Table before, Table after, RowMapping rows) {
 
   /** Returns the column whose bytes a value has, wherever it does not fail. */
   public static Optional<ColumnId> sameBytes(Expr value) {
-    return value instanceof Expr.ExactCast(Type type, Expr operand, _)
+    return value instanceof Expr.ExactCast(Type type, Expr operand, _, _)
             && onlyLimits(operand.type(), type)
         ? Exprs.storedColumn(operand)
         : Exprs.storedColumn(value);
@@ -111,7 +111,7 @@ public record InPlace(Table before, Table after, RowMapping rows) {
    * takes the plain one for a limit, and must, since it chooses trees while old logs are applied.
    */
   static Expr copiedIfItPads(Expr value) {
-    return value instanceof Expr.ExactCast(Type type, Expr operand, _)
+    return value instanceof Expr.ExactCast(Type type, Expr operand, _, _)
             && type.isArray()
             && pads(operand.type().scalar(), type.scalar())
         ? new Expr.Bounded(value)

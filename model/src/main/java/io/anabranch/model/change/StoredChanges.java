@@ -64,7 +64,7 @@ public final class StoredChanges {
       case TableChange.Created _ -> false;
       case TableChange.Dropped(Table before) -> hidesAnything(before);
       case TableChange.Altered altered ->
-          hidesAnything(altered.before()) || hidesAnything(altered.after());
+          hidesAnything(altered.before()) || hidesAnything(altered.after()) || Narrowings.areIn(altered);
     };
   }
 
@@ -88,8 +88,9 @@ public final class StoredChanges {
     };
   }
 
-  /** Returns a table's stored change without the hidden columns on either side. */
-  public static TableChange.Altered visibleColumns(TableChange.Altered change) {
+  /** Returns a table's stored change without the hidden columns on either side, or its {@link Narrowings}. */
+  public static TableChange.Altered visibleColumns(TableChange.Altered stored) {
+    TableChange.Altered change = Narrowings.plain(stored);
     if (!Hidden.hasColumns(change.before()) && !Hidden.hasColumns(change.after())) {
       return change;
     }

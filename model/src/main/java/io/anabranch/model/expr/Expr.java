@@ -47,9 +47,15 @@ public sealed interface Expr {
    * operand. SQL has no way to write one.
    *
    * @param revision that of the cast which it undoes
+   * @param explicit from version 7, that of the plain cast which it stands for in a stored change
    */
   @WireTag(0x7e5dfc)
-  record ExactCast(Type type, Expr operand, @Nullable Integer revision) implements Expr {}
+  record ExactCast(Type type, Expr operand, @Nullable Integer revision, @Nullable Boolean explicit)
+      implements Expr {
+    public ExactCast(Type type, Expr operand, @Nullable Integer revision) {
+      this(type, operand, revision, null);
+    }
+  }
 
   /**
    * A function or operator, found by its name and the types of its arguments.
