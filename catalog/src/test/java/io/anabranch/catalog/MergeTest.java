@@ -8,9 +8,9 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.MergeStatus.Work;
 import io.anabranch.api.Problem.Kind;
+import io.anabranch.base.SqlState;
 import io.anabranch.base.version.Release;
 import io.anabranch.base.version.VersionGate;
-import io.anabranch.base.SqlState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -203,7 +203,8 @@ class MergeTest extends CatalogFixture {
   @Test
   void aNarrowerNumberIsOnlyScannedUnlessItIsAKeyOrItsTableLosesAColumn() {
     catalog.ddl(
-        "production", "CREATE TABLE u (id int, part bigint, n bigint, v text, PRIMARY KEY (id, part))");
+        "production",
+        "CREATE TABLE u (id int, part bigint, n bigint, v text, PRIMARY KEY (id, part))");
 
     assertThat(estimateOf("early", "ALTER TABLE u ALTER n TYPE int").work()).isEqualTo(Work.COPY);
     new VersionGate(Release.VERSIONS, VersionGate.Level.of(7), _ -> {}).install();

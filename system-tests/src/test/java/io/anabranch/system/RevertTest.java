@@ -104,7 +104,8 @@ class RevertTest {
         name,
         "ALTER TABLE @ ALTER n TYPE int, ALTER m TYPE smallint USING m::smallint, ALTER price TYPE numeric(4,2)");
     run(PRODUCTION, "INSERT INTO @ VALUES (4, 5000000000, 0, 0), (5, 0, 40000, 0), (6, 0, 0, 100)");
-    assertThat(cluster.ok("merge", "request", name).at("/estimate/work").asText()).isEqualTo("scan");
+    assertThat(cluster.ok("merge", "request", name).at("/estimate/work").asText())
+        .isEqualTo("scan");
     cluster.ok("merge", "approve", name);
     Outcome blocked = cluster.run("merge", "apply", name);
     assertThat(blocked.exitCode()).isEqualTo(3);

@@ -65,8 +65,9 @@ final class HeadStartDriver {
     CatalogState state = term.state();
     requireGoesOn(state);
     Merge merge = state.merge(mergeId);
-    MergeResult diff =
-        MergePlanner.plan(leader, state, state.branch(merge.branch()), SPARE_ROOM).diff();
+    Branch branch = state.branch(merge.branch());
+    MergeResult diff = state.diff(branch);
+    MergePlanner.requirePossible(leader, state, branch, diff, SPARE_ROOM);
     SchemaChange change = diff.forProduction();
     MergeDriver.requireWithinLimits(leader, state, change);
     boolean approved =

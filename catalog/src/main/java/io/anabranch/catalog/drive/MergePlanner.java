@@ -61,20 +61,42 @@ public final class MergePlanner {
 
   /** Returns the plan, or throws {@link Stopped} for a conflict or a lack of disk. */
   public static Plan plan(Leader leader, CatalogState state, Branch branch) {
-    return plan(leader, state, branch, 1);
+    return plan(leader, state, branch, state.diff(branch));
   }
 
-  /** Like that, but the disks must have room for so many times what the merge needs. */
-  static Plan plan(Leader leader, CatalogState state, Branch branch, int room) {
-    MergeResult diff = state.diff(branch);
+  /** Does the same for the branch's diff. */
+  public static Plan plan(Leader leader, CatalogState state, Branch branch, MergeResult diff) {
+    return forecast(leader, state, branch, diff, requirePossible(leader, state, branch, diff, 1));
+  }
+
+  public static void requireClean(Branch branch, MergeResult diff) {
     if (!diff.obstacles().isEmpty()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
+  }
+
+  /** What a merge does to each table, and how large each shard's tables are. */
+  record Extent(Map<TableId, TableCost> costs, List<Sizes> sizes) {}
+
+  /**
+   * Makes a plan's checks, and asks only production. The disks must have room for so many times
+   * what the merge needs.
+   */
+  static Extent requirePossible(
+      Leader leader, CatalogState state, Branch branch, MergeResult diff, int room) {
+    requireClean(branch, diff);
     ImportGuard.requireMergeable(state, branch, diff, HistoryScript.NONE);
     CounterRoom.require(leader, diff.forProduction());
     Map<TableId, TableCost> costs = costsOf(Keeping.foreseen(state, branch, diff.forProduction()));
     List<Sizes> sizes = measure(leader, costs);
     requireRoom(leader, sizes, costs, room);
+    return new Extent(costs, sizes);
+  }
+
+  private static Plan forecast(
+      Leader leader, CatalogState state, Branch branch, MergeResult diff, Extent extent) {
+    Map<TableId, TableCost> costs = extent.costs();
+    List<Sizes> sizes = extent.sizes();
     double forecast =
         Math.max(
             modelledSeconds(leader, sizes, costs), measuredSeconds(leader, branch, sizes, costs));

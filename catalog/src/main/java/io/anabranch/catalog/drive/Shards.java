@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The shards of one cluster, asked all at once. */
@@ -78,7 +79,13 @@ public final class Shards {
   }
 
   public <R> List<R> askAll(Request<R> request) {
-    return scheduler.await(router.callAll(request, patience));
+    return beginAskingAll(request).get();
+  }
+
+  /** Sends a request to all, and returns what waits for their answers. */
+  public <R> Supplier<List<R>> beginAskingAll(Request<R> request) {
+    CompletableFuture<List<R>> answers = router.callAll(request, patience);
+    return () -> scheduler.await(answers);
   }
 
   public <R> List<R> askEach(IntFunction<Request<R>> request) {

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -100,9 +101,18 @@ final class MergeCommands {
     }
     try {
       HistoryScript script = reviewer.history(state, branch, historyTables);
-      ImportGuard.requireMergeable(state, branch, state.diff(branch), script);
-      MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch);
-      Review review = reviewer.review(state, branch, plan.diff(), waived, historyTables, script);
+      MergeResult diff = state.diff(branch);
+      ImportGuard.requireMergeable(state, branch, diff, script);
+      MergePlanner.requireClean(branch, diff);
+      // Each asks all shards several times, and no head start begins before both have ended.
+      CompletableFuture<Review> reviewing =
+          leader
+              .scheduler()
+              .spawn(
+                  "merge-review",
+                  () -> reviewer.review(state, branch, diff, waived, historyTables, script));
+      MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch, diff);
+      Review review = leader.scheduler().await(reviewing);
       return open(
           caller,
           branch,

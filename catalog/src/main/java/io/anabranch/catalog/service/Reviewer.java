@@ -39,6 +39,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Looks for what a clean diff does not show: rows of a migration that a merge would leave behind, a
@@ -265,8 +266,9 @@ final class Reviewer {
 
   private static Review judged(
       CatalogState state, Branch branch, Review review, Shards shards, SchemaChange change) {
-    List<Summary> summaries = shards.askAll(new Summarize(branch.id()));
+    Supplier<List<Summary>> summarizing = shards.beginAskingAll(new Summarize(branch.id()));
     List<Misfit.Listing> misfits = misfits(state, shards, branch, change);
+    List<Summary> summaries = summarizing.get();
     Map<String, Long> own = Summary.rowsByTable(summaries);
     List<String> lostHistory = new ArrayList<>(branch.definition().historyThatWasReset());
     lostHistory.removeAll(own.keySet());

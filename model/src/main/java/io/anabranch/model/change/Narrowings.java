@@ -35,7 +35,8 @@ public final class Narrowings {
 
   private static boolean keepsColumns(TableChange.Altered change) {
     Table shown = Hidden.strip(change.after());
-    return change.before().columns().stream().allMatch(old -> shown.findColumn(old.id()).isPresent());
+    return change.before().columns().stream()
+        .allMatch(old -> shown.findColumn(old.id()).isPresent());
   }
 
   /** Branches take a narrowed key for another key, so that stays a copy. */

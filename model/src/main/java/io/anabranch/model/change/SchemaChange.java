@@ -219,7 +219,9 @@ public record SchemaChange(
    */
   public Optional<RowMapping.Inverse> inverseOf(
       TableChange.Altered table, boolean computesFromStandIns) {
-    if (Hidden.hasColumns(table.before()) || Hidden.hasColumns(table.after()) || Narrowings.areIn(table)) {
+    if (Hidden.hasColumns(table.before())
+        || Hidden.hasColumns(table.after())
+        || Narrowings.areIn(table)) {
       return inverseOf(StoredChanges.visibleColumns(table), computesFromStandIns)
           .map(back -> StoredChanges.stored(back, table));
     }

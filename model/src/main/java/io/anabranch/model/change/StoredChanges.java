@@ -64,7 +64,9 @@ public final class StoredChanges {
       case TableChange.Created _ -> false;
       case TableChange.Dropped(Table before) -> hidesAnything(before);
       case TableChange.Altered altered ->
-          hidesAnything(altered.before()) || hidesAnything(altered.after()) || Narrowings.areIn(altered);
+          hidesAnything(altered.before())
+              || hidesAnything(altered.after())
+              || Narrowings.areIn(altered);
     };
   }
 
@@ -88,7 +90,10 @@ public final class StoredChanges {
     };
   }
 
-  /** Returns a table's stored change without the hidden columns on either side, or its {@link Narrowings}. */
+  /**
+   * Returns a table's stored change without the hidden columns on either side, or its {@link
+   * Narrowings}.
+   */
   public static TableChange.Altered visibleColumns(TableChange.Altered stored) {
     TableChange.Altered change = Narrowings.plain(stored);
     if (!Hidden.hasColumns(change.before()) && !Hidden.hasColumns(change.after())) {

@@ -99,7 +99,8 @@ public final class Exprs {
       case Constant _, ColumnRef _, Parameter _, Expr.Input _ -> expr;
       case Cast cast ->
           new Cast(cast.type(), map.apply(cast.operand()), cast.explicit(), cast.revision());
-      case ExactCast cast -> new ExactCast(cast.type(), map.apply(cast.operand()), cast.revision(), cast.explicit());
+      case ExactCast cast ->
+          new ExactCast(cast.type(), map.apply(cast.operand()), cast.revision(), cast.explicit());
       case Call call ->
           new Call(
               call.type(),

@@ -98,7 +98,9 @@ final class BulkLoad {
           (long) (sourceBytes * build.members().stream().mapToDouble(BulkLoad::diskShare).sum()));
       long rangeBytes = Ranges.targetBytes(sourceBytes, runner.workers());
       return new Plan(
-          Ranges.between(aligned(view, Ranges.cuts(rocks, view, source, rangeBytes, runner.workers()))), rangeBytes);
+          Ranges.between(
+              aligned(view, Ranges.cuts(rocks, view, source, rangeBytes, runner.workers()))),
+          rangeBytes);
     }
   }
 

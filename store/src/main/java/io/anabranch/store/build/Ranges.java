@@ -16,9 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Splits a space into ranges by halving its keys, which reads almost nothing.
- */
+/** Splits a space into ranges by halving its keys, which reads almost nothing. */
 final class Ranges {
   private static final long MOST_BYTES = 64 << 20;
   private static final int RANGES_PER_THREAD = 2;

@@ -107,7 +107,9 @@ final class FieldPacker {
       if (repeated >= LEAST_REPEAT) {
         int sameSize = (((in[from] ^ in[earlier]) & 0xff) - 1) >>> 31;
         int end = from + 1 + repeated;
-        at = plain(in, done, from + 1 - sameSize - done, repeated + sameSize - LEAST_REPEAT, out, at);
+        at =
+            plain(
+                in, done, from + 1 - sameSize - done, repeated + sameSize - LEAST_REPEAT, out, at);
         Format.INT.set(out, at, from - earlier);
         at += Short.BYTES;
         done = end;
