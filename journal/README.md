@@ -20,6 +20,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [sst-files-in-java](sst-files-in-java.md) | The builder reads and writes table files itself |
 | [building-in-chunks](building-in-chunks.md) | The builder works on chunks of rows |
 | [generated-builds](generated-builds.md) | Generated code makes a build's ordinary rows and entries |
+| [quick-packing](quick-packing.md) | A build looks for repeats only at the fields that have them, for larger files |
 | [direct-builds](direct-builds.md) | Large builds go past the page cache, and a leader leaves them to its followers |
 | [kept-indexes](kept-indexes.md) | A merge keeps the indexes that it does not touch |
 | [in-place](in-place.md) | A merge that changes no stored byte copies no row |
