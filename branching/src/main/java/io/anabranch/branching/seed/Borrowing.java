@@ -116,7 +116,7 @@ final class Borrowing {
     begun = true;
     lanes.add(new Lane(first));
     recalled.ifPresent(checkpoint -> join(checkpoint, "seed.lender-recalled"));
-    second.awaitRunUp();
+    second.awaitRunUp(later.bytesLeft());
   }
 
   /** Leaves all but the checkpoint that the log names. */
@@ -177,7 +177,7 @@ final class Borrowing {
 
   private boolean replaceLender() {
     FeedRequests.Checkpoint next = lenders.leaseCheckpoint(lastLost);
-    second.awaitRunUp();
+    second.awaitRunUp(later.bytesLeft());
     return join(next, "seed.lender-replaced");
   }
 

@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class SecondLender {
   private static final Duration RUN_UP = Duration.ofSeconds(1);
 
-  /** Two lenders send a fifth more, and their seam takes over 2 s (journal/first-copy.md). */
-  private static final long LEAST_SECONDS_LEFT = 10;
+  /** The checkpoint, the files that are sent twice and the seam take about 3 s of that. */
+  private static final long LEAST_SECONDS_LEFT = 5;
+
+  /** Few links bring so much in that time, so the copy does not wait to learn its pace. */
+  private static final long LARGE_BYTES = 1 << 30;
 
   private static final Duration FIRST_PAUSE = Duration.ofSeconds(2);
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
@@ -36,8 +39,8 @@ final class SecondLender {
   }
 
   /** Notes that the copy is only just getting under way, so that its pace is not yet known. */
-  void awaitRunUp() {
-    putOff(RUN_UP);
+  void awaitRunUp(long bytesLeft) {
+    putOff(bytesLeft < LARGE_BYTES ? RUN_UP : Duration.ZERO);
   }
 
   private void putOff(Duration least) {

@@ -1,5 +1,7 @@
 package io.anabranch.store.sst;
 
+import java.util.stream.Collectors;
+import java.util.Collection;
 import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
@@ -61,12 +63,26 @@ public final class Layers {
   }
 
   public long bytes() {
-    return bytesOnTop() + rest.stream().mapToLong(Manifest.Table::bytes).sum();
+    return bytesOf(top) + bytesOf(rest);
   }
 
-  /** Returns the size of the top, which each lender of a mix sends whole. */
-  public long bytesOnTop() {
-    return top.stream().mapToLong(Manifest.Table::bytes).sum();
+  /**
+   * Returns about how much more a mix takes than one lender would send: a second top, a file of
+   * each level at the seam, and one that is under way when they meet.
+   */
+  public long bytesSentTwice() {
+    Collection<Double> ofEachLevel =
+        rest.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Manifest.Table::level, Collectors.averagingLong(Manifest.Table::bytes)))
+            .values();
+    var sizes = ofEachLevel.stream().mapToLong(Double::longValue).summaryStatistics();
+    return bytesOf(top) + sizes.getSum() + Math.max(0, sizes.getMax());
+  }
+
+  private static long bytesOf(List<Manifest.Table> tables) {
+    return tables.stream().mapToLong(Manifest.Table::bytes).sum();
   }
 
   /** Returns the order in which the earlier checkpoint's files are needed. */
