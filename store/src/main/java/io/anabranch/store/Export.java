@@ -1,5 +1,10 @@
 package io.anabranch.store;
 
+import io.anabranch.store.rocks.Families;
+import io.anabranch.store.sst.NewDatabase;
+import com.google.common.base.Preconditions;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -25,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Decides what of a store may leave its cluster: the files of its complete trees, and the records
@@ -53,17 +57,17 @@ final class Export {
     try (Rocks source = new Rocks(whole, tuning, Rocks.Use.COPY);
         View view = source.view()) {
       Shape shape = Shape.read(view);
-      List<ExportPart> parts;
-      try (Rocks export = new Rocks(checkpoint, tuning, Rocks.Use.COPY)) {
-        shape.treeSpaces().stream()
-            .map(Space::family)
-            .distinct()
-            .sorted()
-            .forEach(family -> export.families().copyFrom(source, family, whole.resolve("links")));
-        copyRecords(view, export);
-        parts = parts(shape, view, export, firstBytes);
-      }
-      Stream.of("LOCK", "LOG").map(checkpoint::resolve).forEach(Folders::delete);
+      var export = new NewDatabase(Folders.create(checkpoint));
+      Map<Long, Set<String>> files = new TreeMap<>();
+      shape.treeSpaces().forEach(space -> files.put(space.family(), Set.of()));
+      files.replaceAll((family, _) -> {
+        Preconditions.checkState(family >= Space.SHARED_FAMILY, "family %s holds no trees", family);
+        return link(export, family, whole, source.families().fileNames(family));
+      });
+      Path records = whole.resolve("records");
+      link(export, Space.RECORDS_FAMILY, records, copyRecords(view, records, tuning));
+      Failures.run(export::finish);
+      List<ExportPart> parts = parts(shape, view, source, files, firstBytes);
       return new Store.Exported(meta(view, metaKeys), parts);
     } catch (RuntimeException e) {
       Folders.delete(checkpoint);
@@ -73,7 +77,13 @@ final class Export {
     }
   }
 
-  private static List<ExportPart> parts(Shape shape, View view, Rocks export, long firstBytes) {
+  private static Set<String> link(NewDatabase to, long family, Path from, Set<String> files) {
+    String name = new String(Families.name(family), StandardCharsets.UTF_8);
+    return Failures.call(() -> to.link(name, from, files));
+  }
+
+  private static List<ExportPart> parts(
+      Shape shape, View view, Rocks source, Map<Long, Set<String>> files, long firstBytes) {
     SetMultimap<Long, TreeId> trees = MultimapBuilder.treeKeys().linkedHashSetValues().build();
     Map<Long, Long> bytes = new TreeMap<>();
     Set<Long> neededAtOnce = new HashSet<>();
@@ -87,7 +97,7 @@ final class Export {
       if (filled.equals(List.of(spaces.entries())) && spaces.unpurgedFrom() == null) {
         trees.put(spaces.entries().family(), tree);
         bytes.merge(
-            spaces.entries().family(), export.size(spaces.entries(), KeyRange.ALL), Long::sum);
+            spaces.entries().family(), source.size(spaces.entries(), KeyRange.ALL), Long::sum);
       } else {
         filled.forEach(space -> neededAtOnce.add(space.family()));
       }
@@ -102,23 +112,27 @@ final class Export {
         parts.add(
             new ExportPart(
                 Set.copyOf(trees.get(family.getKey())),
-                export.families().fileNames(family.getKey())));
+                Objects.requireNonNull(files.get(family.getKey()))));
       }
     }
     return parts;
   }
 
-  private static void copyRecords(View view, Rocks export) {
-    Writes writes = new Writes(export);
-    for (Space space : RECORDS) {
-      try (Scan scan = view.scan(space)) {
-        while (scan.next()) {
-          writes.set(space, scan.key().copy(), scan.value().copy());
+  /** Writes them into a database of their own, and returns its files. */
+  private static Set<String> copyRecords(View view, Path folder, Tuning tuning) {
+    try (Rocks copy = new Rocks(folder, tuning, Rocks.Use.COPY)) {
+      Writes writes = new Writes(copy);
+      for (Space space : RECORDS) {
+        try (Scan scan = view.scan(space)) {
+          while (scan.next()) {
+            writes.set(space, scan.key().copy(), scan.value().copy());
+          }
         }
       }
+      writes.commit();
+      copy.families().flush();
+      return copy.families().fileNames(Space.RECORDS_FAMILY);
     }
-    writes.commit();
-    export.families().flush();
   }
 
   private static Map<Bytes, Bytes> meta(View view, List<Bytes> keys) {

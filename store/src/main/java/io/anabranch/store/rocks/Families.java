@@ -1,6 +1,5 @@
 package io.anabranch.store.rocks;
 
-import com.google.common.base.Preconditions;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.model.row.KeyRange;
@@ -57,7 +56,7 @@ public final class Families {
     next = new AtomicLong(Collections.max(opened.keySet()) + 1);
   }
 
-  static byte[] name(long family) {
+  public static byte[] name(long family) {
     return family == Space.RECORDS_FAMILY
         ? RocksDB.DEFAULT_COLUMN_FAMILY
         : Long.toString(family).getBytes(StandardCharsets.UTF_8);
@@ -207,22 +206,6 @@ public final class Families {
       mark.clear();
       return mark.family();
     });
-  }
-
-  /**
-   * Takes another database's family under the same number, into a new database that no restart will
-   * open.
-   */
-  public void copyFrom(Rocks donor, long family, Path scratch) {
-    Preconditions.checkArgument(family >= Space.SHARED_FAMILY, "family %s holds no trees", family);
-    if (handles.containsKey(family)) {
-      drop(family);
-    }
-    if (donor.families().isEmpty(family)) {
-      rocks.run(db -> add(family, db::createColumnFamily));
-    } else {
-      link(donor, family, scratch, family);
-    }
   }
 
   private void link(Rocks donor, long family, Path scratch, long as) {

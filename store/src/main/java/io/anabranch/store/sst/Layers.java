@@ -9,10 +9,8 @@ import io.anabranch.store.rocks.Keys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,11 +26,6 @@ import java.util.stream.Stream;
  * between the two checkpoints (journal/cutting-the-seam.md).
  */
 public final class Layers {
-  private static final Comparator<Manifest.Table> OLDEST_FIRST =
-      Comparator.comparingInt((Manifest.Table table) -> -table.level())
-          .thenComparingLong(Manifest.Table::epoch)
-          .thenComparing(Manifest.Table::name);
-
   /** Oldest first, as is the rest. */
   private final List<Manifest.Table> top;
 
@@ -50,11 +43,7 @@ public final class Layers {
 
   /** Reads what a database's manifest says of one family's files, which may be absent. Blocks. */
   public static Layers read(Path database, Set<String> names) throws IOException {
-    Map<String, Manifest.Table> all = Manifest.read(database);
-    if (!all.keySet().containsAll(names)) {
-      throw new IOException("the manifest of " + database + " lacks some of " + names);
-    }
-    return new Layers(names.stream().map(all::get).sorted(OLDEST_FIRST).toList());
+    return new Layers(Manifest.oldestFirst(Manifest.read(database), names));
   }
 
   /** Returns them oldest first. */
@@ -145,37 +134,30 @@ public final class Layers {
      */
     public void link(Path earlierFiles, Path laterFiles, Path database, Caching caching)
         throws IOException {
-      var made = new NewDatabase(database, seam, caching, new ArrayList<>());
-      made.add(earlier.rest, earlierFiles, TableCut.Side.BELOW);
-      made.add(later.rest, laterFiles, TableCut.Side.AT_AND_ABOVE);
-      made.addWhole(earlier.top, earlierFiles);
-      made.addWhole(later.top, laterFiles);
-      Manifest.create(database, made.tables());
+      var made = new NewDatabase(database);
+      addSide(made, earlier.rest, earlierFiles, TableCut.Side.BELOW, caching);
+      addSide(made, later.rest, laterFiles, TableCut.Side.AT_AND_ABOVE, caching);
+      for (Manifest.Table table : earlier.top) {
+        made.link(Manifest.FIRST_FAMILY, earlierFiles, table);
+      }
+      for (Manifest.Table table : later.top) {
+        made.link(Manifest.FIRST_FAMILY, laterFiles, table);
+      }
+      made.finish();
     }
-  }
 
-  private record NewDatabase(
-      Path folder, Bytes seam, Caching caching, List<Manifest.Table> tables) {
-    void add(List<Manifest.Table> more, Path files, TableCut.Side side) throws IOException {
-      for (Manifest.Table table : more) {
+    private void addSide(
+        NewDatabase to, List<Manifest.Table> tables, Path files, TableCut.Side side, Caching caching)
+        throws IOException {
+      for (Manifest.Table table : tables) {
         if (liesAcross(table, seam)) {
-          Path source = files.resolve(table.name());
-          tables.add(Manifest.cut(table, TableCut.write(source, seam, side, next(), caching)));
+          TableCut.Rest left =
+              TableCut.write(files.resolve(table.name()), seam, side, to.next(), caching);
+          to.add(Manifest.FIRST_FAMILY, Manifest.cut(table, left));
         } else if ((table.first().compareTo(seam) < 0) == (side == TableCut.Side.BELOW)) {
-          addWhole(List.of(table), files);
+          to.link(Manifest.FIRST_FAMILY, files, table);
         }
       }
-    }
-
-    void addWhole(List<Manifest.Table> more, Path files) throws IOException {
-      for (Manifest.Table table : more) {
-        Files.createLink(next(), files.resolve(table.name()));
-        tables.add(table);
-      }
-    }
-
-    private Path next() {
-      return folder.resolve(Manifest.nameAt(tables.size()));
     }
   }
 }

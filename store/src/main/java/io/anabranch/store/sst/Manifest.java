@@ -1,5 +1,8 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.DurableFiles;
+import java.util.Set;
+import java.util.Comparator;
 import io.anabranch.base.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,7 +19,7 @@ import java.util.zip.CRC32C;
 
 /**
  * RocksDB's list of a database's tables. Its Java interface can neither import a choice of files,
- * nor give their identities, so {@link Layers} reads and writes the list itself.
+ * nor give their identities, so we read and write the list ourselves.
  */
 final class Manifest {
   private static final int BLOCK_BYTES = 32 << 10;
@@ -44,6 +47,13 @@ final class Manifest {
   private static final int END_OF_FILE_FIELDS = 1;
   private static final int EPOCH_FIELD = 13;
 
+  static final String FIRST_FAMILY = "default";
+
+  private static final Comparator<Table> OLDEST_FIRST =
+      Comparator.comparingInt((Table table) -> -table.level())
+          .thenComparingLong(Table::epoch)
+          .thenComparing(Table::name);
+
   /** Numbers below it are left for the manifest. */
   private static final int FIRST_FILE = 10;
 
@@ -64,6 +74,9 @@ final class Manifest {
       long lastSequence,
       Bytes description) {}
 
+  /** A table of a new database. */
+  record Placed(String family, Table table) {}
+
   private Manifest() {}
 
   /** Returns a database's tables by name. It fails on anything that it does not know. */
@@ -78,6 +91,14 @@ final class Manifest {
       throw new IOException(file + " is unreadable", e);
     }
     return tables;
+  }
+
+  /** Returns some of a database's tables, which must be of one family. */
+  static List<Table> oldestFirst(Map<String, Table> all, Set<String> names) throws IOException {
+    if (!all.keySet().containsAll(names)) {
+      throw new IOException("a manifest lacks some of " + names);
+    }
+    return names.stream().map(all::get).sorted(OLDEST_FIRST).toList();
   }
 
   private static List<byte[]> records(byte[] log) throws IOException {
@@ -198,26 +219,34 @@ final class Manifest {
     return "%06d.sst".formatted(number);
   }
 
-  /** Makes a database whose default family has these tables, the oldest first. */
-  static void create(Path database, List<Table> tables) throws IOException {
+  /** Durably lists a new database's families and tables. Each family's oldest table comes first. */
+  static void create(Path database, List<String> families, List<Placed> tables) throws IOException {
     var log = new Encoder();
-    var start = new Encoder().varint(COMPARATOR);
-    text(start, "leveldb.BytewiseComparator".getBytes(StandardCharsets.UTF_8));
-    start.varint(LOG_NUMBER).varint(0).varint(NEXT_FILE).varint(FIRST_FILE + (long) tables.size());
-    start
-        .varint(LAST_SEQUENCE)
-        .varint(tables.stream().mapToLong(Table::lastSequence).max().orElse(0));
-    append(log, start.copy());
+    for (String family : families) {
+      var edit = new Encoder().varint(COMPARATOR);
+      text(edit, "leveldb.BytewiseComparator".getBytes(StandardCharsets.UTF_8));
+      edit.varint(LOG_NUMBER).varint(0).varint(FAMILY).varint(families.indexOf(family));
+      if (!family.equals(FIRST_FAMILY)) {
+        text(edit.varint(FAMILY_ADDED), family.getBytes(StandardCharsets.UTF_8));
+      }
+      append(log, edit.copy());
+    }
     long number = FIRST_FILE;
-    for (Table each : tables) {
-      var edit = new Encoder().varint(NEW_FILE).varint(each.level()).varint(number);
+    for (Placed each : tables) {
+      var edit = new Encoder().varint(FAMILY).varint(families.indexOf(each.family()));
+      edit.varint(NEW_FILE).varint(each.table().level()).varint(number);
       // A field that comes twice has its later value.
-      edit.bytes(each.description().array()).varint(EPOCH_FIELD);
+      edit.bytes(each.table().description().array()).varint(EPOCH_FIELD);
       text(edit, new Encoder().varint(number++).copy());
       append(log, edit.varint(END_OF_FILE_FIELDS).copy());
     }
-    Files.write(database.resolve("MANIFEST-000001"), log.copy());
-    Files.writeString(database.resolve("CURRENT"), "MANIFEST-000001\n");
+    var end = new Encoder().varint(NEXT_FILE).varint(number);
+    end.varint(HIGHEST_FAMILY).varint(families.size() - 1L).varint(LAST_SEQUENCE);
+    end.varint(tables.stream().mapToLong(each -> each.table().lastSequence()).max().orElse(0));
+    append(log, end.copy());
+    DurableFiles.write(database.resolve("MANIFEST-000001"), log.copy());
+    DurableFiles.write(
+        database.resolve("CURRENT"), "MANIFEST-000001\n".getBytes(StandardCharsets.UTF_8));
   }
 
   private static void text(Encoder out, byte[] text) {
