@@ -1,10 +1,6 @@
 package io.anabranch.store;
 
-import io.anabranch.store.rocks.Families;
-import io.anabranch.store.sst.NewDatabase;
 import com.google.common.base.Preconditions;
-import java.nio.charset.StandardCharsets;
-import java.util.Objects;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -12,15 +8,18 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Failures;
+import io.anabranch.store.rocks.Families;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Tuning;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.rocks.Writes;
+import io.anabranch.store.sst.NewDatabase;
 import io.anabranch.store.tree.Shape;
 import io.anabranch.store.tree.Spaces;
 import io.anabranch.store.tree.Tally;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 

@@ -266,6 +266,7 @@ final class LaterTables {
   private void takeIn(Meeting meeting, SeedFiles files) {
     try {
       awaitPosition(meeting.loan().checkpoint().tail().position());
+      long metAtNanos = scheduler.nanos();
       Store.Donor.Share early = shareOf(meeting.early(), files);
       Store.Donor.Share late = shareOf(meeting.late(), files);
       Store.Arrival arrival =
@@ -276,9 +277,14 @@ final class LaterTables {
                   return donor.bring(late, staged, early, meeting.mix());
                 }
               }));
+      long importedAtNanos = scheduler.nanos();
       if (!arrival.complete()) {
         throw new MismatchException("they do not fit together");
       }
+      LOG.info(
+          "Two lenders' files took {} ms to cut and import, and {} to join with the feed's changes",
+          Duration.ofNanos(importedAtNanos - metAtNanos).toMillis(),
+          Duration.ofNanos(scheduler.nanos() - importedAtNanos).toMillis());
     } catch (CancellationException e) {
       throw e;
     } catch (RuntimeException e) {

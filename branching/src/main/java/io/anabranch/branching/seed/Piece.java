@@ -66,7 +66,8 @@ final class Piece {
     Layers theirs = later.layers;
     return theirs == null || !later.mixes
         ? alone
-        : Math.clamp(bytesLeft() + later.bytesLeft() - later.bytes + theirs.bytesSentTwice(), 0, alone);
+        : Math.clamp(
+            bytesLeft() + later.bytesLeft() - later.bytes + theirs.bytesSentTwice(), 0, alone);
   }
 
   /** Takes the bytes held, and returns by how many that is more than ever before. */

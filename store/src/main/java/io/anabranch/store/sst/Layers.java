@@ -1,19 +1,25 @@
 package io.anabranch.store.sst;
 
-import java.util.stream.Collectors;
-import java.util.Collection;
 import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
+import io.anabranch.base.Folders;
+import io.anabranch.base.Futures;
 import io.anabranch.store.rocks.Keys;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one column family in one replica's checkpoint. Two replicas share no file, yet one's
@@ -26,6 +32,8 @@ import java.util.stream.Stream;
  * between the two checkpoints (journal/cutting-the-seam.md).
  */
 public final class Layers {
+  private static final int CUTS_AT_ONCE = 3;
+
   /** Oldest first, as is the rest. */
   private final List<Manifest.Table> top;
 
@@ -134,30 +142,49 @@ public final class Layers {
      */
     public void link(Path earlierFiles, Path laterFiles, Path database, Caching caching)
         throws IOException {
-      var made = new NewDatabase(database);
-      addSide(made, earlier.rest, earlierFiles, TableCut.Side.BELOW, caching);
-      addSide(made, later.rest, laterFiles, TableCut.Side.AT_AND_ABOVE, caching);
-      for (Manifest.Table table : earlier.top) {
-        made.link(Manifest.FIRST_FAMILY, earlierFiles, table);
+      List<Part> parts =
+          Stream.of(
+                  sideOf(earlier, earlierFiles, TableCut.Side.BELOW),
+                  sideOf(later, laterFiles, TableCut.Side.AT_AND_ABOVE),
+                  earlier.top.stream().map(table -> new Part(earlierFiles, table, null)),
+                  later.top.stream().map(table -> new Part(laterFiles, table, null)))
+              .flatMap(Function.identity())
+              .toList();
+      Path cuts = database.resolve("cuts");
+      List<CompletableFuture<Part>> ready = new ArrayList<>();
+      // Each cut waits for the disk half of the time.
+      try (var threads = Executors.newFixedThreadPool(CUTS_AT_ONCE)) {
+        parts.forEach(part ->
+            ready.add(CompletableFuture.supplyAsync(() -> part.cut(seam, cuts, caching), threads)));
       }
-      for (Manifest.Table table : later.top) {
-        made.link(Manifest.FIRST_FAMILY, laterFiles, table);
+      var made = new NewDatabase(database);
+      for (Part part : Lists.transform(ready, Futures::join)) {
+        made.link(Manifest.FIRST_FAMILY, part.folder(), part.table());
       }
       made.finish();
     }
 
-    private void addSide(
-        NewDatabase to, List<Manifest.Table> tables, Path files, TableCut.Side side, Caching caching)
-        throws IOException {
-      for (Manifest.Table table : tables) {
-        if (liesAcross(table, seam)) {
-          TableCut.Rest left =
-              TableCut.write(files.resolve(table.name()), seam, side, to.next(), caching);
-          to.add(Manifest.FIRST_FAMILY, Manifest.cut(table, left));
-        } else if ((table.first().compareTo(seam) < 0) == (side == TableCut.Side.BELOW)) {
-          to.link(Manifest.FIRST_FAMILY, files, table);
-        }
+    private Stream<Part> sideOf(Layers layers, Path files, TableCut.Side side) {
+      return layers.rest.stream()
+          .filter(table ->
+              side == TableCut.Side.BELOW
+                  ? table.first().compareTo(seam) < 0
+                  : table.last().compareTo(seam) >= 0)
+          .map(table -> new Part(files, table, liesAcross(table, seam) ? side : null));
+    }
+  }
+
+  /** A table of a mix, and the side of it that is kept if it must be cut. */
+  private record Part(Path folder, Manifest.Table table, TableCut.@Nullable Side side) {
+    Part cut(Bytes seam, Path scratch, Caching caching) {
+      if (side == null) {
+        return this;
       }
+      Path into = Folders.create(scratch.resolve(side.name()));
+      TableCut.Rest rest =
+          TableCut.write(
+              folder.resolve(table.name()), seam, side, into.resolve(table.name()), caching);
+      return new Part(into, Manifest.cut(table, rest), null);
     }
   }
 }

@@ -1,9 +1,7 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.base.DurableFiles;
-import java.util.Set;
-import java.util.Comparator;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -12,9 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**

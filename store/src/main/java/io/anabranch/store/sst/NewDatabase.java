@@ -44,17 +44,11 @@ public final class NewDatabase {
   /** A family's tables must come oldest first. */
   void link(String family, Path source, Manifest.Table table) throws IOException {
     Files.createLink(next(), source.resolve(table.name()));
-    add(family, table);
-  }
-
-  /** Returns where the next table must lie. */
-  Path next() {
-    return folder.resolve(Manifest.nameAt(tables.size()));
-  }
-
-  /** Takes in the table that has been written there. */
-  void add(String family, Manifest.Table table) {
     tables.add(new Manifest.Placed(family, table));
+  }
+
+  private Path next() {
+    return folder.resolve(Manifest.nameAt(tables.size()));
   }
 
   /** Makes it durable. */
