@@ -37,12 +37,15 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Creates, pauses, resumes and drops a branch. Each run takes a new step from the log, so the
  * shards ignore whatever an earlier run or leader still has in flight.
  */
 final class BranchDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(BranchDriver.class);
   private static final Duration LONGEST_BRIEF_PAUSE = Duration.ofSeconds(20);
   private static final int QUIET_TRIES = 3;
   private static final int MAX_DOUBLINGS = 6;
@@ -53,6 +56,7 @@ final class BranchDriver {
   private final CutMaker cuts;
   private final Task task;
   private final DatabaseId id;
+  private final Laps laps;
 
   /** Why the last cut was of no use. */
   private String obstacle = "";
@@ -67,6 +71,7 @@ final class BranchDriver {
     this.cuts = cuts;
     this.task = task;
     this.id = task.database();
+    this.laps = new Laps(leader.scheduler());
   }
 
   /**
@@ -88,8 +93,11 @@ final class BranchDriver {
     if (term.state().branch(id).phase() == Branch.Phase.DROPPING) {
       leader.checkCancelled(task);
     }
+    laps.ended("record");
     open(create);
+    laps.ended("open");
     term.update(draft -> draft.end(task.done()));
+    LOG.info("The start of {} took, in ms, {}", task.databaseName(), laps);
   }
 
   private void open(Task.Create create) {
@@ -160,6 +168,7 @@ final class BranchDriver {
     var copying = Duration.ofNanos(leader.scheduler().nanos() - startNanos);
     var patience = new Patience(leader.scheduler(), Comparators.max(Patience.LIMIT, copying));
     for (int tries = 1; ; tries++) {
+      laps.ended(tries == 1 ? "seed" : "try again");
       Failpoints.reach("catalog.branch.seeded");
       if (paused) {
         secureMirror();
@@ -169,7 +178,9 @@ final class BranchDriver {
           cuts.tryCut(
               cutId -> new BranchRequests.CreateAt(id, cutId, task.databaseName(), cutId, paused),
               this::takeProductionSchema);
+      laps.ended("cut");
       if (cut instanceof CutMaker.Made(long cutId) && actedOn(cutId)) {
+        laps.ended("reach the cut");
         requireWholeSchema();
         if (past != null && !past.rewind(cutId)) {
           obstacle = "a branch shard changed its leader";
