@@ -207,6 +207,10 @@ public final class Scan implements Pass {
       ended = true;
     }
     frame.view().release();
+    if (ended) {
+      // The allocator is quickest where the thread that took memory also gives it back.
+      rows.close();
+    }
   }
 
   /** Filters the rows of one slice into the sink. */
