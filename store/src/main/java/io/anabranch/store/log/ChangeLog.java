@@ -6,6 +6,7 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.LogExtent;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Keys;
+import io.anabranch.store.rocks.LoopReads;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * number that only rises, even if an emptied log restarts at a lower position, so trimmed entries
  * can stay where they are until their whole file is deleted.
  *
- * @param trimmedBytes the bytes of all entries ever trimmed
+ * @param trimmedBytes the bytes of all entries ever trimmed, which on a follower may be an estimate
  * @param appendedBytes the bytes of all entries ever appended
  */
 public record ChangeLog(
@@ -78,14 +79,25 @@ public record ChangeLog(
     return next;
   }
 
-  public ChangeLog trim(Writes writes, long through) {
+  /** For the loop, which it keeps off the disk. */
+  public ChangeLog trim(Writes writes, LoopReads reads, long through) {
     long end = Math.min(through, last);
     if (end < first) {
       return this;
     }
-    long bytes = head(writes.get(Space.LOG, key(end)), end).bytesThrough();
+    long bytes = end == last ? appendedBytes : bytesThrough(writes, reads, end);
     return new ChangeLog(
         end + 1, last, firstSequence + end + 1 - first, bytes, appendedBytes, newestMillis);
+  }
+
+  /**
+   * Takes the entries to be of one size if memory lacks that one. The search for a trim's end
+   * brings it there, so a replica's first trim as the leader makes the count exact again.
+   */
+  private long bytesThrough(Writes writes, LoopReads reads, long end) {
+    Head found = reads.briefly(() -> head(writes.get(Space.LOG, key(end)), end));
+    double share = (end + 1.0 - first) / (last + 1 - first);
+    return found != null ? found.bytesThrough() : trimmedBytes + (long) (share * extent().bytes());
   }
 
   /** Returns entries from a position on. It stops early at one that was trimmed during the read. */

@@ -531,7 +531,7 @@ public final class Ledger {
     @Override
     public void trimLog(long through) {
       requireOpen();
-      log = log.trim(writer.writes(), through);
+      log = log.trim(writer.writes(), rocks.reads(), through);
     }
 
     @Override
