@@ -14,8 +14,10 @@ public interface TreeReader {
   /**
    * Has the disk read several keys at once, if reads go there just now. Returns the values that are
    * at hand. A null says nothing, and that key is left to {@link #get}.
+   *
+   * @param near whether they are likely to lie side by side, so that one pass would find them
    */
-  List<@Nullable Bytes> peek(List<Bytes> keys);
+  List<@Nullable Bytes> peek(List<Bytes> keys, boolean near);
 
   RowCursor scan(KeyRange range, boolean reverse);
 

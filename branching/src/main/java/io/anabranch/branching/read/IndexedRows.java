@@ -3,10 +3,13 @@ package io.anabranch.branching.read;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Expr;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Table;
 import io.anabranch.store.TreeReader;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +23,7 @@ final class IndexedRows implements RowCursor {
 
   private final Index index;
   private final KeyCodec codec;
+  private final boolean clustered;
   private final RowCursor source;
   private final TreeReader rows;
   private final Predicate<Bytes> shows;
@@ -31,12 +35,19 @@ final class IndexedRows implements RowCursor {
   private Bytes row = Bytes.EMPTY;
 
   /** Passes over the rows whose keys fail a test. */
-  IndexedRows(Index index, RowCursor source, TreeReader rows, Predicate<Bytes> shows) {
+  IndexedRows(Table table, Index index, RowCursor source, TreeReader rows, Predicate<Bytes> shows) {
     this.index = index;
     this.codec = KeyCodec.forIndex(index.parts());
+    this.clustered = startsLikeKey(table, index);
     this.source = source;
     this.rows = rows;
     this.shows = shows;
+  }
+
+  /** Then neighbouring entries often have neighbouring rows, such as those of one account. */
+  private static boolean startsLikeKey(Table table, Index index) {
+    return index.parts().getFirst().value() instanceof Expr.ColumnRef(_, ColumnId column)
+        && column.equals(table.primaryKey().columns().getFirst());
   }
 
   @Override
@@ -77,7 +88,7 @@ final class IndexedRows implements RowCursor {
         keys.add(key);
       }
     }
-    peeked = keys.size() > 1 ? rows.peek(keys) : Collections.singletonList(null);
+    peeked = keys.size() > 1 ? rows.peek(keys, clustered) : Collections.singletonList(null);
     return !keys.isEmpty();
   }
 

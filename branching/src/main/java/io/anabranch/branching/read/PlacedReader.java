@@ -69,7 +69,8 @@ public final class PlacedReader implements TableReader {
   public RowCursor scanIndex(IndexId id, KeyRange range, boolean reverse, Predicate<Bytes> shows) {
     Index index = table.findIndex(id).orElseThrow();
     return projected(
-        new IndexedRows(index, trees.open(placement.index(id)).scan(range, reverse), rows, shows));
+        new IndexedRows(
+            table, index, trees.open(placement.index(id)).scan(range, reverse), rows, shows));
   }
 
   @Override

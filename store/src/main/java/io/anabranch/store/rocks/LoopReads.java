@@ -46,7 +46,7 @@ public final class LoopReads {
   private static final int STEPS_OF_A_LOOKUP = 5;
 
   /** A paused scan keeps what it has peeked at, which no account counts. */
-  private static final int MOST_PEEKED_BYTES = 64 << 10;
+  static final int MOST_PEEKED_BYTES = 64 << 10;
 
   /** The tries of one piece of work after another, such as a statement's rows. For the loop. */
   public final class Tries {

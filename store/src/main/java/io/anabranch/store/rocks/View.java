@@ -50,6 +50,11 @@ public final class View implements AutoCloseable {
     return reads.peek(db, space, keys, options, this::cached);
   }
 
+  /** Does likewise for keys that may lie side by side. Brief work finds those in one pass. */
+  public List<@Nullable Bytes> peekNear(Space space, List<Bytes> keys) {
+    return reads.isBrief() ? NearKeys.find(this, space, keys) : peek(space, keys);
+  }
+
   private ReadOptions cached() {
     if (cached == null) {
       cached = new ReadOptions(options).setReadTier(ReadTier.BLOCK_CACHE_TIER);

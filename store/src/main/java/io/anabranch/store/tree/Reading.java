@@ -148,11 +148,11 @@ public final class Reading implements Snapshot {
     }
 
     @Override
-    public List<@Nullable Bytes> peek(List<Bytes> keys) {
+    public List<@Nullable Bytes> peek(List<Bytes> keys, boolean near) {
       if (view == null) {
-        return StoredTree.Part.super.peek(keys);
+        return StoredTree.Part.super.peek(keys, near);
       }
-      List<@Nullable Bytes> values = view.peek(space(), keys);
+      List<@Nullable Bytes> values = near ? view.peekNear(space(), keys) : view.peek(space(), keys);
       values.replaceAll(stored -> shown(stored, codec));
       return values;
     }

@@ -26,7 +26,7 @@ record StoredTree(Spaces.Form form, Part entries, Part reasons, Part claims, @Nu
   interface Part {
     @Nullable Bytes get(Bytes key);
 
-    default List<@Nullable Bytes> peek(List<Bytes> keys) {
+    default List<@Nullable Bytes> peek(List<Bytes> keys, boolean near) {
       return Collections.nCopies(keys.size(), null);
     }
 
@@ -45,8 +45,10 @@ record StoredTree(Spaces.Form form, Part entries, Part reasons, Part claims, @Nu
   }
 
   @Override
-  public List<@Nullable Bytes> peek(List<Bytes> keys) {
-    return form == Spaces.Form.INDEX ? Collections.nCopies(keys.size(), null) : entries.peek(keys);
+  public List<@Nullable Bytes> peek(List<Bytes> keys, boolean near) {
+    return form == Spaces.Form.INDEX
+        ? Collections.nCopies(keys.size(), null)
+        : entries.peek(keys, near);
   }
 
   @Override

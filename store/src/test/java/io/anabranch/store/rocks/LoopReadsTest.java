@@ -7,6 +7,8 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.LogExtent;
+import io.anabranch.store.log.ChangeLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -167,6 +169,35 @@ class LoopReadsTest {
       writes.commit();
       assertThat(view.peek(space, wanted)).isEqualTo(values);
     }
+  }
+
+  @Test
+  void briefWorkFindsNearKeysInOnePassAndLeavesFarOnesToLookups() {
+    List<Bytes> wanted = LongStream.of(12, 4, 3000, 7, 6, 20).mapToObj(Keys::of).toList();
+    try (View view = rocks.view()) {
+      assertThat(reads.briefly(() -> view.peekNear(space, wanted))).containsOnlyNulls();
+      assertThat(count(0, 2 * ROWS)).isEqualTo(ROWS);
+      var writes = new Writes(rocks);
+      writes.set(space, Keys.of(6), valueOf(1));
+      writes.commit();
+      assertThat(reads.briefly(() -> view.peekNear(space, wanted)))
+          .containsExactly(valueOf(12), valueOf(4), null, null, valueOf(6), valueOf(20));
+    }
+  }
+
+  @Test
+  void aTrimEstimatesWhatMemoryLacksUntilASearchHasReadIt() {
+    var writes = new Writes(rocks);
+    ChangeLog log = ChangeLog.EMPTY;
+    for (int position = 1; position <= 1000; position++) {
+      log = log.append(writes, position, 0, Bytes.wrap(new byte[position <= 500 ? 100 : 300]));
+    }
+    writes.commit();
+    rocks.families().flush();
+    log = log.trim(new Writes(rocks), reads, 100);
+    assertThat(log.extent()).isEqualTo(new LogExtent(101, 1000, 180_000));
+    log = log.trim(new Writes(rocks), reads, log.trimPoint(rocks, 150_000, 0));
+    assertThat(log.extent()).isEqualTo(new LogExtent(501, 1000, 150_000));
   }
 
   @Test
