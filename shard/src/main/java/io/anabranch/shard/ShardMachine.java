@@ -71,6 +71,7 @@ final class ShardMachine implements StateMachine<Long> {
 
   void proposing(Bytes encoded, ShardCommand command) {
     proposals.add(new Proposal(encoded, command));
+    replica.applier().drafts().proposing(command, encoded.length(), replica.stagingLimits().sliceCost());
   }
 
   boolean stalled() {
@@ -160,7 +161,8 @@ final class ShardMachine implements StateMachine<Long> {
         LargeWork.expect(logged.data().length());
       }
       ShardCommand command = earlyPieces.restOf(logged.index(), decode(logged.data()));
-      if (command instanceof ShardCommand.Advance && shared != null) {
+      boolean drafted = replica.applier().drafts().mayServe(command);
+      if ((drafted || command instanceof ShardCommand.Advance) && shared != null) {
         shared.commit(lastIndex);
         shared = null;
       }
@@ -168,7 +170,10 @@ final class ShardMachine implements StateMachine<Long> {
         shared = shared == null ? store.batch() : shared;
         results.add(replica.applier().apply(store, shared, logged.index(), command));
         lastIndex = logged.index();
-
+        if (drafted) {
+          shared.commit(lastIndex);
+          shared = null;
+        }
         continue;
       }
       if (shared != null) {
@@ -246,6 +251,7 @@ final class ShardMachine implements StateMachine<Long> {
   public void stopLeading() {
     replica.stopLeading();
     proposals.clear();
+    replica.applier().drafts().clear();
   }
 
   @Override

@@ -281,12 +281,13 @@ final class ProductionData {
     return tail.position();
   }
 
-  void record(Batch batch, Drafted commit, long epochMillis) {
+  long record(Batch batch, Drafted commit, long epochMillis) {
     append(batch, LogEntry.commitAfter(tail, timeOf(epochMillis), origin, commit.event()));
     Draft draft = commit.draft();
     if (draft == null || !commit.tables().equals(tables()) || !batch.tryWrite(draft)) {
       tables().write(batch, commit.changes());
     }
+    return tail.position();
   }
 
   private long timeOf(long epochMillis) {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.state;
 
+import io.anabranch.shard.role.ReadyCommit;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.net.Mark;
 import io.anabranch.protocol.DatabaseId;
@@ -34,6 +35,7 @@ public final class Applier {
   private final SwitchApplier switches;
   private final StagedApplier large;
   private final Origins origins;
+  private final CommitDrafts drafts;
 
   public Applier(
       ShardState state,
@@ -48,6 +50,11 @@ public final class Applier {
     this.switches = new SwitchApplier(state, role);
     this.large = new StagedApplier(state, role, background);
     this.origins = new Origins(state, role);
+    this.drafts = new CommitDrafts(role, background);
+  }
+
+  public CommitDrafts drafts() {
+    return drafts;
   }
 
   /** Returns the trees that this replica must have before it can apply the command. */
@@ -64,7 +71,9 @@ public final class Applier {
     origins.next(state.stamp(), null);
     switch (command) {
       case ShardCommand.Commit commit -> {
-        return commit(batch, index, commit);
+        long position = commit(batch, index, commit);
+        drafts.forget(commit.transaction());
+        return position;
       }
       case ShardCommand.Lease lease -> {
         return new CounterApplier(state).lease(batch, lease.lease());
@@ -75,7 +84,10 @@ public final class Applier {
       case ShardCommand.Stage stage -> large.stage(batch, stage);
       case ShardCommand.Drain drain -> large.drain(store, batch, drain);
       case ShardCommand.Save save -> save(batch, save);
-      case ShardCommand.Conclude conclude -> conclude(batch, index, conclude);
+      case ShardCommand.Conclude conclude -> {
+ conclude(batch, index, conclude);
+ drafts.forget(conclude.transaction());
+}
       case ShardCommand.Advance advance -> advance(store, batch, index, advance.stamp());
       case ShardCommand.LogOrigins _ -> state.logOrigins(batch);
       case ShardCommand.Forget forget -> forget(batch, forget);
@@ -208,6 +220,10 @@ public final class Applier {
     versions.committed(stamp, database, changes, staged);
     if (staged != null) {
       return large.commit(batch, id, stamp, staged, epochMillis);
+    }
+    ReadyCommit ready = drafts.find(id, changes);
+    if (ready != null) {
+      return ready.apply(batch, epochMillis);
     }
     return changes.isEmpty()
         ? StatementRequests.NO_POSITION

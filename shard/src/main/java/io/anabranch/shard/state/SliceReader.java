@@ -1,5 +1,6 @@
 package io.anabranch.shard.state;
 
+import io.anabranch.protocol.sql.StatementRequests;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
@@ -122,7 +123,7 @@ final class SliceReader {
     private Slice slice(Read read, Function<List<RowChange>, ReadyCommit> preparer) {
       ReadyCommit commit;
       if (read.changes().isEmpty()) {
-        commit = (_, _) -> {};
+        commit = (_, _) -> StatementRequests.NO_POSITION;
       } else if (read.bulky()) {
         commit = role.commitLater(staged.database(), read.changes());
       } else {
@@ -149,7 +150,7 @@ final class SliceReader {
   }
 
   /** Runs a task here unless it has begun elsewhere, so nobody waits for a thread to come free. */
-  private static <T> Optional<T> finish(FutureTask<Optional<T>> task) {
+  static <T> Optional<T> finish(FutureTask<Optional<T>> task) {
     task.run();
     try {
       return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(task));
