@@ -1,5 +1,9 @@
 package io.anabranch.gateway.plan;
 
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyCodec;
+import io.anabranch.protocol.sql.Tuple;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -37,6 +41,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -51,8 +56,10 @@ import org.jspecify.annotations.Nullable;
  * computes their new values. Only when it has ended are they written, by key.
  */
 final class JoinedWrite implements Planned.Command {
-  /** A shard's plan has a parameter for each value of each row of a batch. */
+  /** Before version 7, a shard's plan has a parameter for each value of each row of a batch. */
   private static final int BATCH_VALUES = 256;
+
+  private static final int BATCH_ROWS = 2048;
 
   private final String verb;
   private final Table table;
@@ -66,6 +73,7 @@ final class JoinedWrite implements Planned.Command {
   private final @Nullable DrawsInTurn inTurn;
   private final Step query;
   private final List<List<Expr.Parameter>> batchSlots;
+  private final int batchRows;
   private final ShardStep step;
   private final @Nullable Mover mover;
   private final List<Expr.Parameter> fromShard;
@@ -132,9 +140,12 @@ final class JoinedWrite implements Planned.Command {
                 .anyMatch(column ->
                     column.generated() != null
                         || assignments.stream().anyMatch(set -> set.column().equals(column.id())));
+    boolean oneByOne = mayChangeKey || inTurn != null;
+    boolean byKeys = VersionGate.allows(7);
+    this.batchRows = oneByOne ? 1 : byKeys ? BATCH_ROWS : Math.max(1, BATCH_VALUES / sent.size());
     this.batchSlots =
         Stream.generate(() -> slots.registers(RowLists.types(sent)))
-            .limit(mayChangeKey || inTurn != null ? 1 : Math.max(1, BATCH_VALUES / sent.size()))
+            .limit(byKeys ? 1 : batchRows)
             .toList();
     var byKey = new Operation.Source(table.id(), null, false, null);
     List<Expr> answer = fromShard.stream().map(row::stored).toList();
@@ -191,8 +202,7 @@ final class JoinedWrite implements Planned.Command {
       Batches.flatMap(
               execution,
               inTurn == null ? all : all.map(row -> withValues(row, inTurn, execution)),
-              batchSlots.size(),
-              batchSlots.size(),
+batchRows, batchRows,
               batch -> writeByShard(execution, batch, count))
           .drain(returned::add);
     } finally {
@@ -259,13 +269,27 @@ final class JoinedWrite implements Planned.Command {
             .toList());
   }
 
+  private SequencedMap<Bytes, Tuple> parametersByKey(Execution execution, List<List<Object>> batch) {
+    KeyCodec codec = KeyCodec.forKey(table.layout());
+    SequencedMap<Bytes, Tuple> byKey = new LinkedHashMap<>();
+    for (List<Object> row : batch) {
+      execution.load(batchSlots.getFirst(), row);
+      byKey.put(codec.encode(row.subList(0, keyCount)), step.arguments(execution).parameters());
+    }
+    return byKey;
+  }
+
   private RowSource write(Execution execution, List<List<Object>> batch, AtomicLong count) {
     for (int i = 0; i < batchSlots.size(); i++) {
       execution.load(
           batchSlots.get(i),
           i < batch.size() ? batch.get(i) : Collections.nCopies(batchSlots.get(i).size(), null));
     }
-    Arguments arguments = step.arguments(execution);
+    Arguments first = step.arguments(execution);
+    Arguments arguments =
+        batch.size() <= batchSlots.size() || step.parameters().isEmpty()
+            ? first
+            : first.withParametersByKey(parametersByKey(execution, batch));
     Result result =
         step.runOnLocked(
             execution,

@@ -1,5 +1,7 @@
 package io.anabranch.protocol.sql;
 
+import java.util.SequencedMap;
+import java.util.Objects;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.row.KeyRange;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param pageBytes about how much a page of a query should hold, or the most that a statement which
  *     locks may answer with
  * @param rivals other ways to the rows in the ranges
+ * @param parametersByKey what an update assigns each of its keys from; only from version 7 on
  */
 public record Arguments(
     Tuple parameters,
@@ -27,7 +30,8 @@ public record Arguments(
     long limit,
     @Nullable Begun begun,
     int pageBytes,
-    @Nullable Rivals rivals) {
+    @Nullable Rivals rivals,
+ @Nullable SequencedMap<Bytes, Tuple> parametersByKey) {
   public static final long NO_LIMIT = -1;
 
   /** The size of a page while the gateway has memory to spare. */
@@ -42,21 +46,30 @@ public record Arguments(
       long limit,
       @Nullable Begun begun,
       int pageBytes) {
-    this(parameters, environment, keys, ranges, rows, limit, begun, pageBytes, null);
+    this(parameters, environment, keys, ranges, rows, limit, begun, pageBytes, null, null);
   }
 
   public Arguments begun(Begun earlier) {
     return new Arguments(
-        parameters, environment, keys, ranges, rows, limit, earlier, pageBytes, rivals);
+        parameters, environment, keys, ranges, rows, limit, earlier, pageBytes, rivals, parametersByKey);
   }
 
   Arguments withParameters(Tuple others) {
-    return new Arguments(others, environment, keys, ranges, rows, limit, begun, pageBytes, rivals);
+    return new Arguments(others, environment, keys, ranges, rows, limit, begun, pageBytes, rivals, parametersByKey);
   }
 
   public Arguments withKeys(List<Bytes> newKeys) {
     return new Arguments(
-        parameters, environment, newKeys, List.of(), rows, limit, begun, pageBytes);
+        parameters, environment, newKeys, List.of(), rows, limit, begun, pageBytes, null, parametersByKey);
+  }
+
+  public Arguments withParametersByKey(SequencedMap<Bytes, Tuple> byKey) {
+    return new Arguments(parameters, environment, keys, ranges, rows, limit, begun, pageBytes, rivals, byKey);
+  }
+
+  /** Returns the arguments for one of the keys of {@link #parametersByKey}. */
+  public Arguments ofKey(Bytes key) {
+    return parametersByKey == null ? this : withParameters(Objects.requireNonNull(parametersByKey.get(key)));
   }
 
   public Arguments withRanges(List<KeyRange> newRanges) {
@@ -65,7 +78,7 @@ public record Arguments(
 
   public Arguments withRanges(List<KeyRange> newRanges, @Nullable Rivals others) {
     return new Arguments(
-        parameters, environment, List.of(), newRanges, rows, limit, begun, pageBytes, others);
+        parameters, environment, List.of(), newRanges, rows, limit, begun, pageBytes, others, parametersByKey);
   }
 
   /** Makes a scan choose among its rivals as an earlier one did. */
@@ -81,7 +94,7 @@ public record Arguments(
             limit,
             begun,
             pageBytes,
-            new Rivals(rivals.ways(), rivals.ordered(), rivals.narrowed(), earlier));
+            new Rivals(rivals.ways(), rivals.ordered(), rivals.narrowed(), earlier), parametersByKey);
   }
 
   public Arguments withRows(List<Bytes> newRows) {
@@ -91,11 +104,11 @@ public record Arguments(
 
   public Arguments withLimit(long newLimit) {
     return new Arguments(
-        parameters, environment, keys, ranges, rows, newLimit, begun, pageBytes, rivals);
+        parameters, environment, keys, ranges, rows, newLimit, begun, pageBytes, rivals, parametersByKey);
   }
 
   public Arguments withPageBytes(int bytes) {
-    return new Arguments(parameters, environment, keys, ranges, rows, limit, begun, bytes, rivals);
+    return new Arguments(parameters, environment, keys, ranges, rows, limit, begun, bytes, rivals, parametersByKey);
   }
 
   /** Returns the size of its parameters and rows. */
@@ -103,6 +116,9 @@ public record Arguments(
     long bytes = parameters.row().length();
     for (Bytes row : rows) {
       bytes += row.length();
+    }
+    if (parametersByKey != null) {
+      bytes += parametersByKey.values().stream().mapToLong(own -> own.row().length()).sum();
     }
     return bytes;
   }

@@ -48,6 +48,8 @@ final class RowWork {
   /** A new row, and the one whose place it wants, if any. */
   private record Replacement(Bytes row, @Nullable Bytes existing) {}
 
+  private record Keyed(Bytes key, Bytes row) {}
+
   private final ShardTransaction transaction;
   private final CompiledPlan plan;
   private final Arguments arguments;
@@ -57,7 +59,7 @@ final class RowWork {
   private final CostlyRows expressions;
   private final Frame onLoop;
   private final CostlyRows.Part<Bytes, Boolean> condition;
-  private final CostlyRows.Part<Bytes, Bytes> assignments;
+  private final CostlyRows.Part<Keyed, Bytes> assignments;
   private final CostlyRows.Part<Replacement, Optional<Bytes>> resolution;
   private final CostlyRows.Part<Replacement, Bytes> newRow;
   private final CostlyRows.Part<Replacement, Bytes> changedRow;
@@ -87,7 +89,10 @@ final class RowWork {
     this.expressions = new CostlyRows(transaction.memory());
     this.onLoop = plan.frame(arguments, expressions.steps());
     this.condition = part((frame, row) -> plan.matches(frame.row(row)));
-    this.assignments = part(plan::assign);
+    this.assignments =
+        expressions.part(
+            old -> arguments.parametersByKey() == null ? plan.assign(onLoop, old.row()) : assign(expressions.steps(), old),
+            this::assign);
     this.resolution = expressions.part(rows -> resolve(expressions.steps(), rows), this::resolve);
     this.newRow = completion();
     this.changedRow = completion();
@@ -120,6 +125,10 @@ final class RowWork {
     return expressions.part(
         row -> expression.apply(onLoop, row),
         (steps, row) -> expression.apply(plan.frame(arguments, steps), row));
+  }
+
+  private Bytes assign(Steps steps, Keyed old) {
+    return plan.assign(plan.frame(arguments.ofKey(old.key()), steps), old.row());
   }
 
   private CostlyRows.Part<Replacement, Bytes> completion() {
@@ -232,7 +241,7 @@ final class RowWork {
     }
     table.lockRow(key, mode);
     if (plan.operation() instanceof Operation.Update) {
-      replace(key, row, assignments.of(row));
+      replace(key, row, assignments.of(new Keyed(key, row)));
     } else {
       Runnable answering = answering(row);
       if (plan.operation() instanceof Operation.Delete) {
@@ -257,7 +266,7 @@ final class RowWork {
       if (!condition.of(row) || !inIndexRanges(key, row)) {
         return null;
       }
-      Bytes after = changedRow.of(new Replacement(assignments.of(row), row));
+      Bytes after = changedRow.of(new Replacement(assignments.of(new Keyed(key, row)), row));
       return rules.key(after).equals(key)
               && rules.uniqueValues(after).equals(rules.uniqueValues(row))
               && rules.links().keepsParents(new RowChange(rules.table().id(), key, row, after))
