@@ -2,6 +2,8 @@ package io.anabranch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.Random;
 import io.anabranch.base.Bytes;
 import io.anabranch.store.tree.Draft;
 import java.nio.file.Path;
@@ -75,12 +77,47 @@ class DraftTest {
     assertThat(replica.store.draft(set(2, 10L))).isNull();
   }
 
+  /** Runs of deletes leave more behind than one seek may pass. */
   @Test
-  void noDraftIsMadeForAUniqueIndex() {
+  void aDraftForAUniqueIndexIsTakenJustIfItsValuesAreFree() {
+    // The tiny store drafts only a few rows.
+    replica.close();
+    replica = new Replica(folder.resolve("roomy"), Storage.start(64 << 20, Replica.SCHEDULER));
     var trees = new HashMap<>(ALL);
-    trees.put(new TreeId(4), Tables.index(ROOT, null, null, true, Tables.C));
+    var unique = new TreeId(4);
+    var definition = Tables.index(ROOT, null, null, true, Tables.C);
+    trees.put(unique, definition);
     replica.reshape(trees);
-    assertThat(replica.store.draft(set(1, 10L))).isNull();
+    var random = new Random(1);
+    Map<Long, Long> values = new TreeMap<>();
+    long id = 0;
+    for (int round = 0; round < 200; round++) {
+      Consumer<RootWriter> inserts = _ -> {};
+      boolean free = true;
+      for (int left = 1 + random.nextInt(30); left > 0; left--) {
+        long value = MISFIT + 1 + random.nextInt(9_900);
+        free &= !values.containsValue(value);
+        values.put(++id, value);
+        inserts = inserts.andThen(set(id, value));
+      }
+      Draft draft = replica.store.draft(inserts);
+      assertThat(draft != null && apply(draft)).isEqualTo(free);
+      if (!free) {
+        replica.apply(inserts::accept);
+      }
+      replica.ask(store -> {
+        Content.derive(definition, rows).check(store.tree(unique, null), "unique");
+        return true;
+      });
+      long from = round % 20 == 0 ? random.nextInt(10_000) : 10_000;
+      Set<Long> kept = new HashSet<>();
+      for (var row : new TreeMap<>(values).entrySet()) {
+        if ((row.getValue() >= from && row.getValue() < from + 3_000) || !kept.add(row.getValue())) {
+          replica.apply(set(row.getKey(), null)::accept);
+          values.remove(row.getKey());
+        }
+      }
+    }
   }
 
   /** Returns the change that gives a row this value, or deletes it for null. */

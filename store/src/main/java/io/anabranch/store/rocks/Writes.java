@@ -249,6 +249,16 @@ public final class Writes {
     return firstStored(space, new KeyRange(from, range.to()));
   }
 
+  /** Returns whether no stored key starts with any of some rising prefixes. */
+  public boolean storesNone(Space space, List<Bytes> prefixes) {
+    storedReads++;
+    // A cold store's rehearsal has fetched only what the seeks one by one need.
+    int shown = rocks.reads().isCold() ? 0 : Absences.count(rocks, space, prefixes);
+    return prefixes.stream()
+        .skip(shown)
+        .allMatch(prefix -> firstStored(space, KeyCodec.startingWith(prefix)) == null);
+  }
+
   private @Nullable Entry firstStored(Space space, KeyRange range) {
     return stored(space, () -> seek(space, range));
   }

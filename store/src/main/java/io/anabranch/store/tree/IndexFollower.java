@@ -72,7 +72,7 @@ final class IndexFollower implements Follower {
       return null;
     }
     Writes.Entry first =
-        writer.first(spaces.entries(), Span.of(entry.bytes()).copy(0, entry.prefixLength()));
+        writer.rival(spaces.entries(), Span.of(entry.bytes()).copy(0, entry.prefixLength()));
     return first == null ? null : Keys.suffix(first.key(), entry.prefixLength());
   }
 }

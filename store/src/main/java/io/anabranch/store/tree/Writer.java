@@ -54,6 +54,11 @@ abstract class Writer {
     return writes.first(space, prefix);
   }
 
+  /** Like {@link #first}, in a space that gets no entry with a prefix that was not asked for. */
+  Writes.@Nullable Entry rival(Space space, Bytes prefix) {
+    return first(space, prefix);
+  }
+
   /** Returns a row in its tree's layout. */
   @Nullable Bytes row(Spaces tree, Bytes key) {
     Bytes stored = get(tree.entries(), key);
