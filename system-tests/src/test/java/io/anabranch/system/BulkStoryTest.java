@@ -2,6 +2,8 @@ package io.anabranch.system;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.anabranch.testkit.cluster.CommandLine;
@@ -32,6 +34,7 @@ import org.postgresql.PGConnection;
 class BulkStoryTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int ROWS = 20_000;
+  private static final int OWNERS = 9_000;
   private static final int MOST_LOADS_IN_AN_EVENT = 4;
 
   private interface Event {
@@ -90,7 +93,9 @@ class BulkStoryTest {
         "INSERT INTO rates SELECT g, g * 7 FROM generate_series(0, 4) g",
         "CREATE TABLE filled (a numeric, b text, c int, kind int, n int, m int, other int, PRIMARY KEY (a, b, c))",
         "CREATE INDEX ON filled (kind)",
-        "CREATE TABLE loaded (id int PRIMARY KEY, kind int, other int)",
+        "CREATE TABLE owners (id int PRIMARY KEY)",
+        "INSERT INTO owners SELECT generate_series(0, %d)".formatted(OWNERS - 1),
+        "CREATE TABLE loaded (owner int REFERENCES owners, id int, code int, kind int, other int, PRIMARY KEY (owner, id), UNIQUE (owner, code))",
         "CREATE INDEX ON loaded (kind)");
     var text = new StringBuilder();
     for (int row = 0; row < ROWS; row++) {
@@ -155,23 +160,39 @@ class BulkStoryTest {
     cluster.up();
   }
 
-  /** The smaller loads are one entry of the log, and the larger ones are staged. */
+  /**
+   * The smaller loads are one entry of the log, and the larger ones are staged. The first is also
+   * tried with a row that has no owner, or another's code.
+   */
   private void loadUntil(AtomicBoolean over) {
     for (int load = 0; load < MOST_LOADS_IN_AN_EVENT && (load == 0 || !over.get()); load++) {
       int rows = 600 + ofLoads.nextInt(ofLoads.nextBoolean() ? 4_000 : 30_000);
       List<String> lines =
           new ArrayList<>(
               IntStream.range(loaded, loaded + rows)
-                  .mapToObj(id -> id + "\t" + id % 5 + "\t1\n")
+                  .mapToObj(id -> line(id % OWNERS, id, id))
                   .toList());
       Collections.shuffle(lines, ofLoads);
-      try {
-        copy("loaded", String.join("", lines));
-      } catch (SQLException e) {
-        throw new AssertionError(e);
+      int earlier = ofLoads.nextInt(loaded + rows);
+      if (load == 0) {
+        assertRefused(lines, line(OWNERS + earlier, -1, -1), "23503");
+        assertRefused(lines, line(earlier % OWNERS, -1, earlier), "23505");
       }
+      assertThatCode(() -> copy("loaded", String.join("", lines))).doesNotThrowAnyException();
       loaded += rows;
     }
+  }
+
+  private static String line(int owner, int id, int code) {
+    return owner + "\t" + id + "\t" + code + "\t" + id % 5 + "\t1\n";
+  }
+
+  private void assertRefused(List<String> lines, String bad, String state) {
+    List<String> all = new ArrayList<>(lines);
+    all.add(all.size() - ofLoads.nextInt(all.size() / 4), bad);
+    assertThatThrownBy(() -> copy("loaded", String.join("", all)))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).as("%s", e).isEqualTo(state));
   }
 
   private void copy(String table, String text) throws SQLException {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.exec;
 
+import io.anabranch.shard.txn.Load;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -248,8 +249,7 @@ final class KeyWork implements AutoCloseable {
   private void begin(Duty duty) {
     Link link = tables.link(duty.reference()).orElse(null);
     if (link != null && cleared.add(link.key().id())) {
-      pauseForPrepared(
-          other -> other.isCarriedOver() && link.reference().joins(other.tables()::contains));
+      pauseForPrepared(other -> mayLackLocks(other, link));
     } else if (link == null) {
       duties.pop();
     } else if (phase == Phase.EARLY && duty.restricts() && deferral.restrictsAtEnd() != null) {
@@ -267,6 +267,25 @@ final class KeyWork implements AutoCloseable {
     } else {
       findParent(link, duty);
     }
+  }
+
+  private static boolean mayLackLocks(ShardTransaction prepared, Link link) {
+    return prepared.isCarriedOver() && link.reference().joins(prepared.tables()::contains);
+  }
+
+  /** Does what {@link Load.Parents} asks. */
+  Optional<Predicate<Bytes>> lockerOf(Reference reference) {
+    tables.refresh();
+    return tables
+        .link(reference)
+        .filter(link -> link.reference().equals(reference) && !step.awaits(link.parent()))
+        .filter(link ->
+            step.transactions
+                    .prepared()
+                    .awaitAll(transaction.database(), other -> mayLackLocks(other, link))
+                    .state()
+                == Future.State.SUCCESS)
+        .map(link -> value -> tables.lockParent(link, value));
   }
 
   private void findParent(Link link, Duty duty) {

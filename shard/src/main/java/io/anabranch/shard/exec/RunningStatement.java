@@ -189,8 +189,8 @@ final class RunningStatement extends RunningStep {
       }
       if (compiled.plan().onlyInserts()
           && toPresentSchema == null
-          && compiled.rules().table().foreignKeys().isEmpty()) {
-        load = new Load(term, transactions, transaction, access, this::isOver);
+          && Load.canFill(compiled.rules())) {
+        load = new Load(term, transactions, transaction, access, reference -> keys().lockerOf(reference), this::isOver);
       }
       newRows = arguments.rows();
       goOn();

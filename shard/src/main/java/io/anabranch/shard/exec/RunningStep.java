@@ -118,11 +118,15 @@ abstract class RunningStep implements ShardTransaction.Running {
       throw StatementRequests.actionsOvertaken();
     }
     if (ends ? transaction.duties().areDue(deferral) : transaction.duties().queued() > 0) {
-      keys = keys == null ? new KeyWork(this, deferral) : keys;
-      keys.run(ends, then);
+      keys().run(ends, then);
     } else {
       then.run();
     }
+  }
+
+  KeyWork keys() {
+    keys = keys == null ? new KeyWork(this, deferral) : keys;
+    return keys;
   }
 
   /** Returns the tables that the actions of foreign keys may have written in this step. */

@@ -1,5 +1,8 @@
 package io.anabranch.shard.staging;
 
+import io.anabranch.model.schema.Reference;
+import io.anabranch.shard.keys.Link;
+import java.util.Objects;
 import com.google.common.collect.Comparators;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
@@ -23,6 +26,9 @@ public final class NewRows {
   /** What the piece locks in one section, in rising order. */
   public record Locks(Section section, List<Bytes> keys) {}
 
+  /** The values that its rows' parents by one foreign key must have, each once. */
+  public record Wanted(Reference reference, List<Bytes> values) {}
+
   /** The heap that a piece takes for each byte of its entries, until it is logged. */
   private static final int HEAP_PER_BYTE = 3;
 
@@ -31,6 +37,7 @@ public final class NewRows {
   private final RowVersion.Origin origin;
   private final int count;
   private final List<Locks> locks = new ArrayList<>();
+  private final List<Wanted> wanted = new ArrayList<>();
   private final List<Extent> extents = new ArrayList<>();
   private PackedEntries entries = PackedEntries.NONE;
   private long writtenBytes;
@@ -47,7 +54,7 @@ public final class NewRows {
    * @param mostNanos it is also null once the rows' stored expressions count for more
    */
   public static @Nullable NewRows of(
-      RowVersion.Origin origin, List<Bytes> given, TableRules rules, long mostNanos) {
+      RowVersion.Origin origin, List<Bytes> given, TableRules rules, List<Reference> parents, long mostNanos) {
     var piece = new NewRows(origin, given.size());
     var rows = new ArrayList<Piece.Entry>(given.size());
     long room = 2L * Bytes.totalLength(given) + MOST_GROWTH_BYTES;
@@ -68,6 +75,7 @@ public final class NewRows {
     piece.addRows(rows, rules, packer);
     piece.addUniqueValues(rows, rules, packer);
     rules.table().indexes().forEach(index -> piece.addEntries(index.id(), rows, rules, packer));
+    parents.forEach(reference -> piece.addWanted(new Link(reference), rows));
     piece.entries = packer.build();
     return piece.locks.stream().allMatch(locks -> allDiffer(locks.keys())) ? piece : null;
   }
@@ -78,6 +86,10 @@ public final class NewRows {
 
   public List<Locks> locks() {
     return locks;
+  }
+
+  public List<Wanted> wanted() {
+    return wanted;
   }
 
   public PackedEntries entries() {
@@ -161,6 +173,16 @@ public final class NewRows {
       made.forEach(entry -> packer.add(prefix, entry.key(), entry.value()));
       extents.add(Extent.of(section, made.getFirst().key()).with(made.getLast().key()));
     }
+  }
+
+  private void addWanted(Link link, List<Piece.Entry> rows) {
+    List<Bytes> values =
+        rows.stream()
+            .map(row -> link.wantedBy(row.value()))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    wanted.add(new Wanted(link.reference(), values));
   }
 
   private void lock(Section section, List<Bytes> keys) {

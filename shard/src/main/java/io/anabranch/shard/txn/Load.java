@@ -1,5 +1,10 @@
 package io.anabranch.shard.txn;
 
+import io.anabranch.model.schema.Reference;
+import io.anabranch.shard.keys.Link;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
@@ -23,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stages one plain insert of a large transaction a whole piece at a time. A piece is made off the
- * loop, which only checks that its keys are unused, while the piece before is still being logged.
+ * loop, which only checks that its keys are unused and locks its parents, while the piece before is still being logged.
  * It never waits for a lock or blames a row: it declines, and the statement goes on row by row.
  */
 public final class Load implements AutoCloseable {
@@ -39,12 +44,23 @@ public final class Load implements AutoCloseable {
 
   private static final long UNPRICED_NANOS_PER_UNIT = 8L * StagingLimits.NANOS_PER_UNIT;
 
+  /** Locks the parents of new rows. */
+  public interface Parents {
+    /**
+     * Returns, for this task, what locks the parent that has a value and says whether there is one.
+     * It is empty if the key's checks would have to wait.
+     */
+    Optional<Predicate<Bytes>> lockerOf(Reference reference);
+  }
+
   private record Making(int count, CompletableFuture<Optional<NewRows>> piece) {}
 
   private final ShardTerm term;
   private final Transactions transactions;
   private final ShardTransaction transaction;
   private final TableAccess table;
+  private final List<Reference> references;
+  private final Parents parents;
   private final BooleanSupplier stopped;
   private final int step;
   private final LoopReads.Tries tries;
@@ -62,14 +78,29 @@ public final class Load implements AutoCloseable {
       Transactions transactions,
       ShardTransaction transaction,
       TableAccess table,
+      Parents parents,
       BooleanSupplier stopped) {
     this.term = term;
     this.transactions = transactions;
     this.transaction = transaction;
     this.table = table;
+    this.references = toParents(table.rules()).toList();
+    this.parents = parents;
     this.stopped = stopped;
     this.step = transaction.step();
     this.tries = term.tries();
+  }
+
+  /** Returns whether the parents of a table's new rows can be locked before those are written. */
+  public static boolean canFill(TableRules rules) {
+    return toParents(rules)
+        .noneMatch(each -> each.key().isDeferrable() || each.parent().id().equals(each.child().id()));
+  }
+
+  private static Stream<Reference> toParents(TableRules rules) {
+    return rules.links().all().stream()
+        .filter(link -> link.child().equals(rules.table().id()))
+        .map(Link::reference);
   }
 
   /** Returns whether a transaction is unsettled only by the pieces of a load, which may go on. */
@@ -94,18 +125,23 @@ public final class Load implements AutoCloseable {
     if (stopped.getAsBoolean()) {
       return DECLINED;
     }
-    begun = true;
-    CompletableFuture<Void> rest = transactions.stager().moveRest(transaction);
+    // Once it has begun, all that is in memory is its own locks of parents.
+    Stager stager = transactions.stager();
+    CompletableFuture<Void> rest =
+        begun ? stager.moveIfDue(transaction) : stager.moveRest(transaction);
     if (rest != null) {
+      // The move takes the number of the next piece.
+      early = null;
       return rest.thenCompose(_ -> stageSome(rows));
     }
+    begun = true;
     int number = Objects.requireNonNull(transaction.staging().writes()).pieces();
     Making next = early == null ? make(rows, number) : early;
     List<Bytes> later = rows.subList(next.count(), rows.size());
     early = later.isEmpty() || !hasSpareHeap() ? null : make(later, number + 1);
     return term.onLoop(next.piece())
         .thenCompose(
-            made -> made.isEmpty() || stopped.getAsBoolean() ? DECLINED : claim(made.get()));
+            made -> made.isEmpty() || stopped.getAsBoolean() ? DECLINED : lockParents(made.get(), 0, 0));
   }
 
   @Override
@@ -130,7 +166,7 @@ public final class Load implements AutoCloseable {
             .scheduler()
             .offload(() ->
                 Optional.ofNullable(
-                    NewRows.of(origin, some, new TableRules(definition), mostNanos))));
+                    NewRows.of(origin, some, new TableRules(definition), references, mostNanos))));
   }
 
   /** A branch's costly rows must go one by one, where they are priced for its neighbours' sake. */
@@ -148,6 +184,34 @@ public final class Load implements AutoCloseable {
       spent += table.trees() + rows.get(count++).length() / StagingLimits.BYTES_PER_UNIT;
     }
     return count;
+  }
+
+  private CompletableFuture<Integer> lockParents(NewRows piece, int key, int firstValue) {
+    if (key == piece.wanted().size()) {
+      return claim(piece);
+    }
+    List<Bytes> values = piece.wanted().get(key).values();
+    Predicate<Bytes> locker = parents.lockerOf(piece.wanted().get(key).reference()).orElse(null);
+    if (locker == null) {
+      return DECLINED;
+    }
+    long start = term.nanos();
+    for (int next = firstValue; next < values.size(); next++) {
+      int at = next;
+      if (at > firstValue && term.nanos() - start > TURN_NANOS) {
+        return after(term.onLoop(DECLINED), () -> lockParents(piece, key, at));
+      }
+      try {
+        if (!tries.run(() -> locker.test(values.get(at)))) {
+          return DECLINED;
+        }
+      } catch (Miss miss) {
+        return after(term.fetch(List.of(miss)), () -> lockParents(piece, key, at));
+      } catch (LockTable.Busy _) {
+        return DECLINED;
+      }
+    }
+    return lockParents(piece, key + 1, 0);
   }
 
   private CompletableFuture<Integer> claim(NewRows piece) {
@@ -187,8 +251,12 @@ public final class Load implements AutoCloseable {
 
   private CompletableFuture<Integer> claimAfter(
       CompletableFuture<?> wait, NewRows piece, int section, int key) {
-    return wait.thenCompose(
-        _ -> stopped.getAsBoolean() ? DECLINED : claimFrom(piece, section, key));
+    return after(wait, () -> claimFrom(piece, section, key));
+  }
+
+  private CompletableFuture<Integer> after(
+      CompletableFuture<?> wait, Supplier<CompletableFuture<Integer>> rest) {
+    return wait.thenCompose(_ -> stopped.getAsBoolean() ? DECLINED : rest.get());
   }
 
   private boolean isUnused(Section section, Bytes key) {

@@ -31,6 +31,7 @@ import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.Storage;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -207,7 +208,7 @@ class LoadTest {
     return get(() -> {
       OpenTransactions.nextStep(transaction);
       var table = new TableAccess(transactions, transaction, transaction.step(), rules, term);
-      return new Load(term, transactions, transaction, table, stopped::get)
+      return new Load(term, transactions, transaction, table, _ -> Optional.empty(), stopped::get)
           .stageSome(Arrays.stream(keys).map(this::row).toList());
     });
   }
