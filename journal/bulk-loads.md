@@ -125,8 +125,47 @@ before or after, and the p99 is worse than it was. The likely cause is that the 
 - Staging and draining still follow each other, and each row still passes through write buffers four times. Flushes and compactions are about 30% of a shard's processor time.
   Ingesting files would remove much of that, with the trouble described above.
 - The gateway parses on one thread, at 1.5 to 2 µs a row. That is untouched, and bounds staging on any number of shards.
-- A unique index, a freeze or an unfinished build makes a drain read, so it gets no draft. A unique index also costs a seek for each row.
+- A freeze or an unfinished build makes a drain read, so it gets no draft.
 - A `COPY` that has crossed a swap of its own table goes on row by row.
+
+## Three replicas beside PostgreSQL
+
+The aim was the rate of PostgreSQL with a synchronous standby, on the same cores. These are microseconds of processor for a row, from a crowded machine, with 1 million rows, or 300,000 in the last two cases:
+
+| before | the leader: all, its loop | a follower: all, its loop | the gateway |
+| --- | --- | --- | --- |
+| one `COPY`, sorted | 12.3, 2.8 | 9.3, 1.6 | 2.4 |
+| one `COPY`, shuffled | 21.6, 3.9 | 15.6, 2.2 | 3.1 |
+| parts of 5,000 rows, which are not staged | 11.5, 4.8 | 7.1, 2.2 | 4.4 |
+| a unique index | 42.7, 15.6 | 31.0, 12.7 | 5.0 |
+| a foreign key | 27.3, 13.4 | 11.2, 2.3 | 3.7 |
+
+The last three were bound by the loop, and each got a change of its own. `scripts/copy-speed` timed them in turn with `40c02124`, on 8 cores. A third run of each timed out while the host withheld the processors.
+
+| change | thousands of rows a second: before | after |
+| --- | --- | --- |
+| The leader drafts a commit of over 512 rows while it is replicated. Its loop went from 4.8 to 3.5 µs a row, and other threads took 1.6 | 130, 180 | 226, 235 |
+| A draft lists the unique values that it takes for free, and the loop checks them in order with one iterator. If one is taken, the old way does that batch | 42, 44 | 71, 73 |
+| A piece lists the parents that its rows want, and the loop locks each once, before the rows are written. Each child had been read back from the scratch | 48, 60 | 120, 124 |
+| None: one plain `COPY`, sorted | 84, 91 | 81, 100 |
+| None: `scripts/import-speed`, whose ten nodes fill those cores | 93, 109 | 93, 114 |
+
+PostgreSQL's own rate for the parts rose from 362 and 425 to 485 and 505 in those runs, so much of the first gain may be the machine's. Beside 730 writes a second, a `COPY` of 400,000 rows held none for over 45 ms, before or after.
+
+We first meant to leave one foreign-key duty for each distinct parent. But a duty that fails is put off, and checks its row as it is then. If that row had gone meanwhile, the others would pass unchecked.
+A key that is deferrable or leads to its own table still goes row by row.
+
+### What stands in the way
+
+Three replicas and a gateway spend 33 µs on a plain sorted row. On a follower about 3 go to the scratch, 1.8 to the draft and the change log, and 2.2 to the table's write buffer, flush and compactions. No part is large enough to double the rate.
+These options were weighed by reading, and not built:
+
+| option | why not |
+| --- | --- |
+| Drain through the builder's sorted files | It needs a flush before each ingest, as above, so slices must be large, and other writes wait for each. A seed taken between the ingest and its batch would have rows that its tallies lack |
+| Keep each piece as a sorted file or one value | With shuffled rows every lookup searches every piece, and after a failover no filter spares other writers that |
+| Stage no index entries | Reads by that index would scan the whole scratch until the drain ends |
+| Let the scratch become the table, if that is empty | It is the one that writes each row once. It needs a scratch in the table's format, and a way back to the drain at any other write, freeze or shadow. It is the next to try |
 
 ## Out
 

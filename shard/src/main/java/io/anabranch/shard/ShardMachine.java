@@ -71,7 +71,10 @@ final class ShardMachine implements StateMachine<Long> {
 
   void proposing(Bytes encoded, ShardCommand command) {
     proposals.add(new Proposal(encoded, command));
-    replica.applier().drafts().proposing(command, encoded.length(), replica.stagingLimits().sliceCost());
+    replica
+        .applier()
+        .drafts()
+        .proposing(command, encoded.length(), replica.stagingLimits().sliceCost());
   }
 
   boolean stalled() {

@@ -2,13 +2,13 @@ package io.anabranch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import java.util.Random;
 import io.anabranch.base.Bytes;
 import io.anabranch.store.tree.Draft;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -112,7 +112,8 @@ class DraftTest {
       long from = round % 20 == 0 ? random.nextInt(10_000) : 10_000;
       Set<Long> kept = new HashSet<>();
       for (var row : new TreeMap<>(values).entrySet()) {
-        if ((row.getValue() >= from && row.getValue() < from + 3_000) || !kept.add(row.getValue())) {
+        if ((row.getValue() >= from && row.getValue() < from + 3_000)
+            || !kept.add(row.getValue())) {
           replica.apply(set(row.getKey(), null)::accept);
           values.remove(row.getKey());
         }

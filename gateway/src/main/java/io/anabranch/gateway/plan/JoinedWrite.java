@@ -1,15 +1,14 @@
 package io.anabranch.gateway.plan;
 
-import io.anabranch.base.version.VersionGate;
-import io.anabranch.base.Bytes;
-import io.anabranch.model.row.KeyCodec;
-import io.anabranch.protocol.sql.Tuple;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ShardStep;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.LockMode;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
@@ -18,6 +17,7 @@ import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.StoredRow;
@@ -41,8 +41,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -202,7 +202,8 @@ final class JoinedWrite implements Planned.Command {
       Batches.flatMap(
               execution,
               inTurn == null ? all : all.map(row -> withValues(row, inTurn, execution)),
-batchRows, batchRows,
+              batchRows,
+              batchRows,
               batch -> writeByShard(execution, batch, count))
           .drain(returned::add);
     } finally {
@@ -269,7 +270,8 @@ batchRows, batchRows,
             .toList());
   }
 
-  private SequencedMap<Bytes, Tuple> parametersByKey(Execution execution, List<List<Object>> batch) {
+  private SequencedMap<Bytes, Tuple> parametersByKey(
+      Execution execution, List<List<Object>> batch) {
     KeyCodec codec = KeyCodec.forKey(table.layout());
     SequencedMap<Bytes, Tuple> byKey = new LinkedHashMap<>();
     for (List<Object> row : batch) {

@@ -1,11 +1,11 @@
 package io.anabranch.protocol.sql;
 
-import java.util.SequencedMap;
-import java.util.Objects;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.row.KeyRange;
 import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,7 @@ public record Arguments(
     @Nullable Begun begun,
     int pageBytes,
     @Nullable Rivals rivals,
- @Nullable SequencedMap<Bytes, Tuple> parametersByKey) {
+    @Nullable SequencedMap<Bytes, Tuple> parametersByKey) {
   public static final long NO_LIMIT = -1;
 
   /** The size of a page while the gateway has memory to spare. */
@@ -51,25 +51,47 @@ public record Arguments(
 
   public Arguments begun(Begun earlier) {
     return new Arguments(
-        parameters, environment, keys, ranges, rows, limit, earlier, pageBytes, rivals, parametersByKey);
+        parameters,
+        environment,
+        keys,
+        ranges,
+        rows,
+        limit,
+        earlier,
+        pageBytes,
+        rivals,
+        parametersByKey);
   }
 
   Arguments withParameters(Tuple others) {
-    return new Arguments(others, environment, keys, ranges, rows, limit, begun, pageBytes, rivals, parametersByKey);
+    return new Arguments(
+        others, environment, keys, ranges, rows, limit, begun, pageBytes, rivals, parametersByKey);
   }
 
   public Arguments withKeys(List<Bytes> newKeys) {
     return new Arguments(
-        parameters, environment, newKeys, List.of(), rows, limit, begun, pageBytes, null, parametersByKey);
+        parameters,
+        environment,
+        newKeys,
+        List.of(),
+        rows,
+        limit,
+        begun,
+        pageBytes,
+        null,
+        parametersByKey);
   }
 
   public Arguments withParametersByKey(SequencedMap<Bytes, Tuple> byKey) {
-    return new Arguments(parameters, environment, keys, ranges, rows, limit, begun, pageBytes, rivals, byKey);
+    return new Arguments(
+        parameters, environment, keys, ranges, rows, limit, begun, pageBytes, rivals, byKey);
   }
 
   /** Returns the arguments for one of the keys of {@link #parametersByKey}. */
   public Arguments ofKey(Bytes key) {
-    return parametersByKey == null ? this : withParameters(Objects.requireNonNull(parametersByKey.get(key)));
+    return parametersByKey == null
+        ? this
+        : withParameters(Objects.requireNonNull(parametersByKey.get(key)));
   }
 
   public Arguments withRanges(List<KeyRange> newRanges) {
@@ -78,7 +100,16 @@ public record Arguments(
 
   public Arguments withRanges(List<KeyRange> newRanges, @Nullable Rivals others) {
     return new Arguments(
-        parameters, environment, List.of(), newRanges, rows, limit, begun, pageBytes, others, parametersByKey);
+        parameters,
+        environment,
+        List.of(),
+        newRanges,
+        rows,
+        limit,
+        begun,
+        pageBytes,
+        others,
+        parametersByKey);
   }
 
   /** Makes a scan choose among its rivals as an earlier one did. */
@@ -94,7 +125,8 @@ public record Arguments(
             limit,
             begun,
             pageBytes,
-            new Rivals(rivals.ways(), rivals.ordered(), rivals.narrowed(), earlier), parametersByKey);
+            new Rivals(rivals.ways(), rivals.ordered(), rivals.narrowed(), earlier),
+            parametersByKey);
   }
 
   public Arguments withRows(List<Bytes> newRows) {
@@ -104,11 +136,21 @@ public record Arguments(
 
   public Arguments withLimit(long newLimit) {
     return new Arguments(
-        parameters, environment, keys, ranges, rows, newLimit, begun, pageBytes, rivals, parametersByKey);
+        parameters,
+        environment,
+        keys,
+        ranges,
+        rows,
+        newLimit,
+        begun,
+        pageBytes,
+        rivals,
+        parametersByKey);
   }
 
   public Arguments withPageBytes(int bytes) {
-    return new Arguments(parameters, environment, keys, ranges, rows, limit, begun, bytes, rivals, parametersByKey);
+    return new Arguments(
+        parameters, environment, keys, ranges, rows, limit, begun, bytes, rivals, parametersByKey);
   }
 
   /** Returns the size of its parameters and rows. */

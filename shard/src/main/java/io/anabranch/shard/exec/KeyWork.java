@@ -1,6 +1,5 @@
 package io.anabranch.shard.exec;
 
-import io.anabranch.shard.txn.Load;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -13,6 +12,7 @@ import io.anabranch.shard.keys.Duties;
 import io.anabranch.shard.keys.Duty;
 import io.anabranch.shard.keys.Link;
 import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.txn.Load;
 import io.anabranch.shard.txn.LockTable;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.TableAccess;

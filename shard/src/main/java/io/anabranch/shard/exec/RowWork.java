@@ -91,7 +91,10 @@ final class RowWork {
     this.condition = part((frame, row) -> plan.matches(frame.row(row)));
     this.assignments =
         expressions.part(
-            old -> arguments.parametersByKey() == null ? plan.assign(onLoop, old.row()) : assign(expressions.steps(), old),
+            old ->
+                arguments.parametersByKey() == null
+                    ? plan.assign(onLoop, old.row())
+                    : assign(expressions.steps(), old),
             this::assign);
     this.resolution = expressions.part(rows -> resolve(expressions.steps(), rows), this::resolve);
     this.newRow = completion();

@@ -190,7 +190,14 @@ final class RunningStatement extends RunningStep {
       if (compiled.plan().onlyInserts()
           && toPresentSchema == null
           && Load.canFill(compiled.rules())) {
-        load = new Load(term, transactions, transaction, access, reference -> keys().lockerOf(reference), this::isOver);
+        load =
+            new Load(
+                term,
+                transactions,
+                transaction,
+                access,
+                reference -> keys().lockerOf(reference),
+                this::isOver);
       }
       newRows = arguments.rows();
       goOn();

@@ -1,12 +1,11 @@
 package io.anabranch.shard.staging;
 
-import io.anabranch.model.schema.Reference;
-import io.anabranch.shard.keys.Link;
-import java.util.Objects;
 import com.google.common.collect.Comparators;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Reference;
+import io.anabranch.shard.keys.Link;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.store.PackedEntries;
@@ -16,6 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,11 @@ public final class NewRows {
    * @param mostNanos it is also null once the rows' stored expressions count for more
    */
   public static @Nullable NewRows of(
-      RowVersion.Origin origin, List<Bytes> given, TableRules rules, List<Reference> parents, long mostNanos) {
+      RowVersion.Origin origin,
+      List<Bytes> given,
+      TableRules rules,
+      List<Reference> parents,
+      long mostNanos) {
     var piece = new NewRows(origin, given.size());
     var rows = new ArrayList<Piece.Entry>(given.size());
     long room = 2L * Bytes.totalLength(given) + MOST_GROWTH_BYTES;

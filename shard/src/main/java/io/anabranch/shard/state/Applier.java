@@ -1,12 +1,12 @@
 package io.anabranch.shard.state;
 
-import io.anabranch.shard.role.ReadyCommit;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.net.Mark;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.role.ReadyCommit;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.Batch;
@@ -85,9 +85,9 @@ public final class Applier {
       case ShardCommand.Drain drain -> large.drain(store, batch, drain);
       case ShardCommand.Save save -> save(batch, save);
       case ShardCommand.Conclude conclude -> {
- conclude(batch, index, conclude);
- drafts.forget(conclude.transaction());
-}
+        conclude(batch, index, conclude);
+        drafts.forget(conclude.transaction());
+      }
       case ShardCommand.Advance advance -> advance(store, batch, index, advance.stamp());
       case ShardCommand.LogOrigins _ -> state.logOrigins(batch);
       case ShardCommand.Forget forget -> forget(batch, forget);

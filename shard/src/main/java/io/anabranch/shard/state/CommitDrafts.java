@@ -1,7 +1,7 @@
 package io.anabranch.shard.state;
 
-import io.anabranch.protocol.DatabaseId;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.role.ReadyCommit;
 import io.anabranch.shard.role.ShardRole;
@@ -41,8 +41,7 @@ public final class CommitDrafts {
   /** Starts on the rows of a command that is being proposed, if it has many. */
   public void proposing(ShardCommand command, int bytes, int sliceCost) {
     int leastRows = sliceCost / LEAST_PART_OF_A_SLICE;
-    if (command instanceof ShardCommand.Commit commit
-        && commit.changes().size() > leastRows) {
+    if (command instanceof ShardCommand.Commit commit && commit.changes().size() > leastRows) {
       start(commit.transaction(), commit.database(), commit.changes(), bytes);
     } else if (command instanceof ShardCommand.Prepare(TransactionId id, Prepared prepared)
         && prepared.rider() == null

@@ -1,9 +1,9 @@
 package io.anabranch.shard.state;
 
-import io.anabranch.protocol.sql.StatementRequests;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.role.ReadyCommit;
 import io.anabranch.shard.role.ShardRole;

@@ -1,14 +1,11 @@
 package io.anabranch.shard.txn;
 
-import io.anabranch.model.schema.Reference;
-import io.anabranch.shard.keys.Link;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.keys.Link;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.staging.NewRows;
@@ -24,12 +21,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stages one plain insert of a large transaction a whole piece at a time. A piece is made off the
- * loop, which only checks that its keys are unused and locks its parents, while the piece before is still being logged.
- * It never waits for a lock or blames a row: it declines, and the statement goes on row by row.
+ * loop, which only checks that its keys are unused and locks its parents, while the piece before is
+ * still being logged. It never waits for a lock or blames a row: it declines, and the statement
+ * goes on row by row.
  */
 public final class Load implements AutoCloseable {
   private static final int KEYS_BETWEEN_LOOKS_AT_THE_CLOCK = 16;
@@ -94,7 +95,8 @@ public final class Load implements AutoCloseable {
   /** Returns whether the parents of a table's new rows can be locked before those are written. */
   public static boolean canFill(TableRules rules) {
     return toParents(rules)
-        .noneMatch(each -> each.key().isDeferrable() || each.parent().id().equals(each.child().id()));
+        .noneMatch(
+            each -> each.key().isDeferrable() || each.parent().id().equals(each.child().id()));
   }
 
   private static Stream<Reference> toParents(TableRules rules) {
@@ -140,8 +142,8 @@ public final class Load implements AutoCloseable {
     List<Bytes> later = rows.subList(next.count(), rows.size());
     early = later.isEmpty() || !hasSpareHeap() ? null : make(later, number + 1);
     return term.onLoop(next.piece())
-        .thenCompose(
-            made -> made.isEmpty() || stopped.getAsBoolean() ? DECLINED : lockParents(made.get(), 0, 0));
+        .thenCompose(made ->
+            made.isEmpty() || stopped.getAsBoolean() ? DECLINED : lockParents(made.get(), 0, 0));
   }
 
   @Override

@@ -2,16 +2,16 @@ package io.anabranch.store.tree;
 
 import com.google.common.collect.Comparators;
 import io.anabranch.base.Bytes;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
 import io.anabranch.store.RootWriter;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Writes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that some changes of rows write, worked out ahead and off the loop. It reads nothing, so it
- * holds for as long as the shape does, the spaces that it took to be empty are, and no row has
- * one of its new unique values.
+ * holds for as long as the shape does, the spaces that it took to be empty are, and no row has one
+ * of its new unique values.
  */
 public final class Draft {
   private final Shape shape;
@@ -63,8 +63,10 @@ public final class Draft {
   /** Adds it to a batch that has written no tree, or returns false if it no longer holds. */
   @SuppressWarnings("ReferenceEquality") // Every change makes another shape.
   boolean addTo(Writer writer, Shape present) {
-    if (present != shape || !presumedEmpty.stream().allMatch(writer::isEmpty)
- || !presumedFree.entrySet().stream().allMatch(free -> writer.writes().storesNone(free.getKey(), free.getValue()))) {
+    if (present != shape
+        || !presumedEmpty.stream().allMatch(writer::isEmpty)
+        || !presumedFree.entrySet().stream()
+            .allMatch(free -> writer.writes().storesNone(free.getKey(), free.getValue()))) {
       return false;
     }
     writer.writes().addFirst(writes);
