@@ -50,7 +50,11 @@ public final class DirectFile implements AutoCloseable {
   public void write(ByteBuffer pages, long offset) throws IOException {
     while (pages.hasRemaining()) {
       int count = Math.min(pages.remaining(), TRANSFER_BYTES);
-      ByteBuffer aligned = ALIGNED.get().clear().put(pages.slice(pages.position(), count)).flip();
+      ByteBuffer piece = pages.slice(pages.position(), count);
+      ByteBuffer aligned =
+          piece.isDirect() && piece.alignmentOffset(0, PAGE_BYTES) == 0
+              ? piece
+              : ALIGNED.get().clear().put(piece).flip();
       int written = channel.write(aligned, offset);
       pages.position(pages.position() + written);
       offset += written;

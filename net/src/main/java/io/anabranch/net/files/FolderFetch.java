@@ -190,7 +190,7 @@ final class FolderFetch {
     }
     var counted = new AtomicLong();
     try (Line line = lines.open(this::requireWanted);
-        var into = new Draft(draft, cachingOf(file))) {
+        var into = new Draft(draft, onDisk(() -> cachingOf(file)))) {
       new FileStream(source.group(), manifest.id(), file, priority)
           .receive(
               line,

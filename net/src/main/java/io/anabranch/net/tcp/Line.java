@@ -1,5 +1,6 @@
 package io.anabranch.net.tcp;
 
+import io.anabranch.base.DirectFile;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.net.Envelope;
@@ -24,7 +25,7 @@ import java.util.concurrent.TimeUnit;
  * answers never reach the heap.
  */
 public final class Line implements AutoCloseable {
-  /** An answer, whose body holds until the next. */
+  /** An answer, whose body holds until the next. It starts at a page, as a disk needs. */
   public record Answer(long id, ByteBuffer body) {}
 
   /** Opens lines to one node. */
@@ -109,7 +110,12 @@ public final class Line implements AutoCloseable {
   public Answer receive() throws IOException {
     while (true) {
       Frame.Head head = Frame.Head.readFrom(socket);
-      ByteBuffer into = body.ensureWritable(head.bodyLength()).nioBuffer(0, head.bodyLength());
+      int room = head.bodyLength() + 2 * DirectFile.PAGE_BYTES;
+      ByteBuffer into =
+          body.ensureWritable(room)
+              .nioBuffer(0, room)
+              .alignedSlice(DirectFile.PAGE_BYTES)
+              .limit(head.bodyLength());
       socket.read(into);
       if (endpoint.addresses().isReplaced(listener)) {
         throw new IOException("another machine has taken its place");

@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.LargeWork;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
 import io.anabranch.base.QuietDisk;
@@ -31,6 +32,8 @@ final class TableCut {
   /** An entry of an index. */
   private record Listed(Bytes key, Format.Handle block) {}
 
+  private static final LargeWork LARGE_BLOCKS = new LargeWork(1 << 20, 512 << 20);
+
   private final BlockFile indexes;
   private final BlockFile data;
   private final BlockOutput output;
@@ -58,7 +61,7 @@ final class TableCut {
     try (var indexes = new BlockFile(source, Caching.CACHED);
         var data = new BlockFile(source, caching);
         var output = new BlockOutput(target, caching, QuietDisk.PIECE_BYTES)) {
-      return new TableCut(indexes, data, output, key, side).write();
+      return LARGE_BLOCKS.run(new TableCut(indexes, data, output, key, side)::write);
     }
   }
 
