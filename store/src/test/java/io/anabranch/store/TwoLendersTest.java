@@ -48,6 +48,7 @@ class TwoLendersTest {
   private static final TreeId INDEX = new TreeId(2);
   private static final Map<TreeId, TreeId> SAME = Map.of(ROOT, ROOT);
   private static final int GROUPS = 200;
+  private static final int BOTTOM = 6;
 
   private record Lent(Path all, Path head, Layers layers) {}
 
@@ -62,10 +63,11 @@ class TwoLendersTest {
   private Lent early;
   private int repeats = 1;
   private int firstGroup;
+  private int unnumberedLevel = BOTTOM;
   private int groups = GROUPS;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("twoLenders.seeds", 6));
+    return IntStream.range(0, Integer.getInteger("twoLenders.seeds", 8));
   }
 
   @AfterEach
@@ -77,6 +79,7 @@ class TwoLendersTest {
   @MethodSource("seeds")
   void filesThatLeaveNoGapAreTheTable(int seed) throws IOException {
     random = new SplittableRandom(seed);
+    unnumberedLevel = List.of(0, 4, 5, BOTTOM).get(seed / 2 % 4);
     adopt();
     write(random.nextInt(300), other, mirror);
     Lent late = lend(other, "late");
@@ -151,20 +154,23 @@ class TwoLendersTest {
     write(4000, one, other);
     for (Replica lender : List.of(one, other)) {
       lender.truncate();
-      rocksOf(lender).run(db -> db.setOptions(handleOf(lender), smallFiles()));
+      // Entries of the top level lose their numbers only in a family that has no other level.
+      if (unnumberedLevel > 0) {
+        rocksOf(lender).run(db -> db.setOptions(handleOf(lender), smallFiles()));
+      }
       rocksOf(lender)
           .run(db -> {
             try (var options =
                 new CompactRangeOptions()
                     .setChangeLevel(true)
-                    .setTargetLevel(6)
+                    .setTargetLevel(unnumberedLevel > 0 ? BOTTOM : 0)
                     .setBottommostLevelCompaction(
                         CompactRangeOptions.BottommostLevelCompaction.kForce)) {
               db.compactRange(handleOf(lender), null, null, options);
             }
           });
     }
-    if (random.nextInt(3) > 0) {
+    if (unnumberedLevel > 0 && unnumberedLevel < BOTTOM) {
       extendWithoutNumbers();
     }
     // Either may have the higher sequence numbers, or they are the same.
@@ -178,7 +184,9 @@ class TwoLendersTest {
     }
     for (int round = 0; round < 12; round++) {
       write(150, one, other);
-      compactSome(random.nextBoolean() ? one : other);
+      if (unnumberedLevel > 0) {
+        compactSome(random.nextBoolean() ? one : other);
+      }
     }
     early = lend(one, "early");
     try (Store.Donor donor = mirror.store.openPartialDonor(List.of(early.head()))) {
@@ -206,7 +214,7 @@ class TwoLendersTest {
                   options,
                   handleOf(lender),
                   top.stream().map(SstFileMetaData::fileName).toList(),
-                  List.of(0, 4, 5).get(random.nextInt(3)),
+                  unnumberedLevel,
                   0,
                   null);
             }

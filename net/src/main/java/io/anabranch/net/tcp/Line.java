@@ -1,7 +1,7 @@
 package io.anabranch.net.tcp;
 
-import io.anabranch.base.DirectFile;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.DirectFile;
 import io.anabranch.base.Wire;
 import io.anabranch.net.Envelope;
 import io.anabranch.net.Lane;

@@ -1,8 +1,8 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.base.LargeWork;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
+import io.anabranch.base.LargeWork;
 import io.anabranch.base.QuietDisk;
 import io.anabranch.store.rocks.Span;
 import java.nio.file.Path;
