@@ -15,6 +15,10 @@ public record WorkerSetup(Path folder, long memoryBytes, int processors, boolean
   private static final long FIXED_BYTES = 96 << 20;
 
   private static final long LEAST_HEAP_OF_A_TASK = 12 << 20;
+
+  /** They save a fiftieth of a build, and round each region of memory up to 2 MB. */
+  private static final long HUGE_PAGES_FROM = 512 << 20;
+
   private static final int MOST_OPTIMIZERS = 4;
   private static final long OPTIMIZER_BYTES = 32 << 20;
 
@@ -56,6 +60,7 @@ public record WorkerSetup(Path folder, long memoryBytes, int processors, boolean
         "-Xms16m",
         "-XX:+UseSerialGC",
         "-XX:NewRatio=4",
+        "-XX:%sUseTransparentHugePages".formatted(memoryBytes >= HUGE_PAGES_FROM ? "+" : "-"),
         "-XX:CICompilerCount=" + (1 + optimizers()),
         "-XX:-UsePerfData",
         // Standard output is the pipe to the node.

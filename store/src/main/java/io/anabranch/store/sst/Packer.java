@@ -17,6 +17,9 @@ final class Packer implements AutoCloseable {
   /** How much larger than the library's a block may be, for a third of its time. */
   private static final double MOST_GROWTH = 1.25;
 
+  /** The library is as quick on shorter entries, such as most of an index. */
+  private static final int LEAST_ENTRY_BYTES = 48;
+
   private static final int BY_LIBRARY = -1;
 
   private final LZ4JNIFastResetCompressor library = Format.LZ4.fastResetCompressor(ACCELERATION);
@@ -30,7 +33,8 @@ final class Packer implements AutoCloseable {
     int room = library.maxCompressedLength(in.length());
     out.reserve(room + FieldPacker.SLACK_BYTES);
     int at = out.length();
-    boolean fits = in.length() <= FieldPacker.MOST_BYTES;
+    boolean fits =
+        in.length() <= FieldPacker.MOST_BYTES && in.length() >= block.entries() * LEAST_ENTRY_BYTES;
     if (fits && untilTrial-- == 0) {
       untilTrial = BLOCKS_BETWEEN_TRIALS;
       fields = choose(block, out.array(), at, room);

@@ -57,7 +57,7 @@ class PackerTest {
   void aBlockTooLargeForShortDistancesIsPackedToo() {
     try (var packer = new Packer()) {
       for (int bytes : List.of(1 << 14, 1 << 18, 1 << 14)) {
-        BlockWriter block = block(bytes, () -> row(word(), token()));
+        BlockWriter block = block(bytes, () -> row(word(), token() + token() + token()));
         var packed = new Encoder();
         packer.pack(block, packed);
         assertUnpacks(packed, block);
