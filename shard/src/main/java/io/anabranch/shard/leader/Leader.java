@@ -210,6 +210,7 @@ public final class Leader {
   private void tick() {
     term.schedule(ShardTerm.TICK, this::tick);
     term.agreement().tick();
+    term.intake().tick();
     statements.tick();
     orphans.tick();
     succession.tick();

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,8 @@ public final class Intake {
   private final Queue<Runnable> newcomers = new ConcurrentLinkedQueue<>();
   private final AtomicInteger inLine = new AtomicInteger();
   private final AtomicInteger begun = new AtomicInteger();
-  private final AtomicInteger done = new AtomicInteger();
+  private final AtomicLong done = new AtomicLong();
+  private final UsualLoad usual;
   private final AtomicBoolean refused = new AtomicBoolean();
   private final AtomicBoolean watched = new AtomicBoolean();
   private volatile int limit = Saturation.NO_LIMIT;
@@ -44,6 +46,7 @@ public final class Intake {
 
   Intake(ShardTerm term) {
     this.term = term;
+    usual = new UsualLoad(term.nanos());
     excusedUntil = term.nanos() + AFTER_ELECTION.toNanos();
   }
 
@@ -100,6 +103,12 @@ public final class Intake {
     }
   }
 
+  public void tick() {
+    if (!watched.get()) {
+      usual.calm(done.get(), term.nanos());
+    }
+  }
+
   boolean isQueueing() {
     return queued.get() > NEWCOMERS_A_TURN;
   }
@@ -107,12 +116,12 @@ public final class Intake {
   void waits() {
     if (backlog.incrementAndGet() > Saturation.LEAST_BACKLOG
         && watched.compareAndSet(false, true)) {
-      done.set(0);
       begun.set(0);
-      limit = term.shard().leadersLimit().at(term.nanos());
       Supplier<Saturation> start =
-          limit == Saturation.NO_LIMIT ? Saturation::new : Saturation::inherited;
-      lookSoon(new Watch(start.get(), start.get()));
+          term.shard().leadersLimit().at(term.nanos()) == Saturation.NO_LIMIT
+              ? Saturation::new
+              : Saturation::inherited;
+      lookSoon(new Watch(start.get(), start.get()), done.get());
     }
   }
 
@@ -129,25 +138,27 @@ public final class Intake {
   private record Watch(Saturation own, Saturation unexcused) {}
 
   /** A timer of the loop would wait behind the backlog. */
-  private void lookSoon(Watch watch) {
+  private void lookSoon(Watch watch, long doneBefore) {
     long start = term.nanos();
-    term.shard().scheduler().after(ShardTerm.TICK).thenRun(() -> look(watch, start));
+    term.shard().scheduler().after(ShardTerm.TICK).thenRun(() -> look(watch, start, doneBefore));
   }
 
-  private void look(Watch watch, long lastNanos) {
+  private void look(Watch watch, long lastNanos, long doneBefore) {
     if (term.hasEnded()) {
       return;
     }
     LocalShard shard = term.shard();
     long now = term.nanos();
+    long doneNow = done.get();
     var look =
         new Saturation.Look(
             Duration.ofNanos(now - lastNanos),
             backlog.get(),
-            done.getAndSet(0),
+            (int) (doneNow - doneBefore),
             refused.getAndSet(false),
             shard.raft().delay(),
-            now - excusedUntil < 0);
+            now - excusedUntil < 0,
+            usual.explains(doneNow, now));
     int newWork = begun.getAndSet(0);
     watch.own().began(newWork);
     watch.unexcused().began(newWork);
@@ -171,7 +182,7 @@ public final class Intake {
     if (watch.own().isCalm()) {
       watched.set(false);
     } else {
-      lookSoon(watch);
+      lookSoon(watch, doneNow);
     }
   }
 }

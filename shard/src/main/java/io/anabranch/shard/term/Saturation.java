@@ -37,11 +37,12 @@ final class Saturation {
    *
    * @param delay what the machine adds to any write
    * @param excused whether an election or a swap may be the cause of a backlog
+   * @param usual whether the {@link UsualLoad} explains it
    */
   record Look(
-      Duration since, int backlog, int done, boolean refused, Duration delay, boolean excused) {
+      Duration since, int backlog, int done, boolean refused, Duration delay, boolean excused, boolean usual) {
     Look unexcused() {
-      return new Look(since, backlog, done, refused, delay, false);
+      return new Look(since, backlog, done, refused, delay, false, usual);
     }
   }
 
@@ -49,16 +50,20 @@ final class Saturation {
   private double recentlyDone;
   private double recentNanos;
   private boolean saturated;
+  private boolean inherited;
   private int standing;
   private int backlogHalfway;
   private long doneSinceHalfway;
   private int calmLooks;
 
-  /** Returns that of a shard whose last leader was saturated. */
+  /**
+   * Returns that of a shard whose last leader was saturated. That may have been its machine's
+   * fault, so the backlog gets half the usual time to go, and no excuse.
+   */
   static Saturation inherited() {
     var saturation = new Saturation();
-    saturation.saturated = true;
-    saturation.standing = STANDING_LOOKS;
+    saturation.inherited = true;
+    saturation.standing = STANDING_LOOKS / 2;
     return saturation;
   }
 
@@ -75,11 +80,11 @@ final class Saturation {
     int accepted = (int) Math.max(LEAST_BACKLOG, recentlyDone * wait / recentNanos);
     boolean pressed = look.refused() || look.backlog() > 2L * accepted;
     calmLooks = pressed ? 0 : calmLooks + 1;
-    if (calmLooks >= LOOKS_TO_RECOVER || (!saturated && look.excused())) {
+    if (calmLooks >= LOOKS_TO_RECOVER || (!saturated && !inherited && look.excused())) {
       saturated = false;
       standing = 0;
     } else if (!saturated && pressed && look.done() > 0) {
-      saturated = stands(look);
+      saturated = stands(look) && !look.usual();
     }
     return saturated ? Math.max(LEAST_BACKLOG, (int) (accepted / stepsOfEach())) : NO_LIMIT;
   }

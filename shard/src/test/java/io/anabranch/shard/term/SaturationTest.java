@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SaturationTest {
-  private final Saturation saturation = new Saturation();
+  private Saturation saturation = new Saturation();
 
   @Test
   void backgroundWorkGivesWayFirstAndTheLimitEndsWithTheRefusals() {
@@ -52,19 +52,34 @@ class SaturationTest {
   @Test
   void manyClientsMayWaitForASlowDisk() {
     assertUnlimited(
-        _ -> new Saturation.Look(ShardTerm.TICK, 2000, 250, false, Duration.ofMillis(400), false));
+        _ -> new Saturation.Look(ShardTerm.TICK, 2000, 250, false, Duration.ofMillis(400), false, false));
   }
 
   @Test
   void writesBehindAFollowersFullWindowMayWaitForOverFourSyncs() {
     assertUnlimited(
-        _ -> new Saturation.Look(ShardTerm.TICK, 1100, 125, false, Duration.ofMillis(200), false));
+        _ -> new Saturation.Look(ShardTerm.TICK, 1100, 125, false, Duration.ofMillis(200), false, false));
   }
 
   @Test
   void anExcusedBacklogDoesNotCount() {
     assertUnlimited(
-        i -> new Saturation.Look(ShardTerm.TICK, 2000, 250, false, Duration.ZERO, i < 90));
+        i -> new Saturation.Look(ShardTerm.TICK, 2000, 250, false, Duration.ZERO, i < 90, false));
+  }
+
+  @Test
+  void theUsualLoadOnlyMakesBackgroundWorkGiveWay() {
+    assertUnlimited(
+        _ -> new Saturation.Look(ShardTerm.TICK, 2000, 250, false, Duration.ZERO, false, true));
+    assertThat(saturation.isNear()).isTrue();
+  }
+
+  @Test
+  void aSuccessorHasASecondToWorkOffItsBacklog() {
+    saturation = Saturation.inherited();
+    var excused = new Saturation.Look(ShardTerm.TICK, 2000, 250, false, Duration.ZERO, true, false);
+    assertThat(lowestLimit(9, _ -> excused)).isEqualTo(Saturation.NO_LIMIT);
+    assertThat(saturation.limitAfter(excused)).isBetween(249, 250);
   }
 
   private void assertUnlimited(IntFunction<Saturation.Look> looks) {
@@ -80,6 +95,6 @@ class SaturationTest {
   }
 
   private static Saturation.Look look(int backlog, int done) {
-    return new Saturation.Look(ShardTerm.TICK, backlog, done, false, Duration.ZERO, false);
+    return new Saturation.Look(ShardTerm.TICK, backlog, done, false, Duration.ZERO, false, false);
   }
 }

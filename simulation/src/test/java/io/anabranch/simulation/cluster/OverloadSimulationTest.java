@@ -44,6 +44,18 @@ class OverloadSimulationTest {
     Seeds.runInForks(1, Failovers.class);
   }
 
+  @Test
+  void theUsualLoadIsNotRefusedWhileMachinesAreSlowForAFewSeconds() {
+    Seeds.runInForks(1, SlowSpell.class);
+  }
+
+  private static final class SlowSpell implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      play(world, Play::slowSpell);
+    }
+  }
+
   private static final class Failovers implements Consumer<World> {
     @Override
     public void accept(World world) {
@@ -163,6 +175,31 @@ class OverloadSimulationTest {
         production.get(turn % production.size()).process().pause(Duration.ofSeconds(1));
       }
       world.check(!refused.isEmpty(), "overload is refused");
+    }
+
+    /** The spell comes twice. Only the second lasts long enough to be no different from overload. */
+    void slowSpell() {
+      prepare();
+      launch(
+          CROWD * cluster.shardCount(),
+          Duration.ofSeconds(42),
+          on -> {
+            on.scheduler().sleep(world.between(Duration.ofSeconds(1), Duration.ofSeconds(3)));
+            write(on);
+          });
+      director.sleep(Duration.ofSeconds(12));
+      costShardTasks(Duration.ofMillis(8));
+      director.sleep(Duration.ofSeconds(8));
+      costShardTasks(Duration.ZERO);
+      director.sleep(Duration.ofSeconds(5));
+      world.check(refused.isEmpty(), "nothing is refused for a slow spell");
+      costShardTasks(Duration.ofMillis(8));
+      awaitWriters();
+      world.check(!refused.isEmpty(), "lasting slowness is refused");
+    }
+
+    private void costShardTasks(Duration each) {
+      production.forEach(machine -> machine.process().costShardTasks(each));
     }
 
     void successor() {
