@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Codecs {
   private static final Map<Class<?>, Codec> SCALARS =
       Map.ofEntries(
-          scalar(Boolean.class, (out, value) -> out.unsigned(value ? 1 : 0), WireInput::flag),
+          Map.entry(Boolean.class, Scalar.BOOLEAN),
           scalar(Byte.class, (out, value) -> out.fixed(value, 1), in -> (byte) in.fixed(1)),
           scalar(
               Short.class,
@@ -32,11 +32,8 @@ final class Codecs {
               Character.class,
               (out, value) -> out.signed(value),
               in -> (char) in.signed(0, Character.MAX_VALUE)),
-          scalar(
-              Integer.class,
-              (out, value) -> out.signed(value),
-              in -> (int) in.signed(Integer.MIN_VALUE, Integer.MAX_VALUE)),
-          scalar(Long.class, WireOutput::signed, WireInput::signed),
+          Map.entry(Integer.class, Scalar.INT),
+          Map.entry(Long.class, Scalar.LONG),
           scalar(
               Float.class,
               (out, value) -> out.fixed(Float.floatToIntBits(value), 4),
@@ -49,7 +46,7 @@ final class Codecs {
               String.class,
               (out, value) -> out.run(value.getBytes(StandardCharsets.UTF_8)),
               WireInput::text),
-          scalar(Bytes.class, (out, value) -> out.run(value.array()), in -> Bytes.wrap(in.run())),
+          Map.entry(Bytes.class, Scalar.BYTES),
           scalar(
               UUID.class,
               (out, value) -> {
@@ -104,6 +101,38 @@ final class Codecs {
           default -> throw unsupported(type);
         };
     return isNullable(type) ? new OrNull(codec) : codec;
+  }
+
+  /**
+   * Writes by any codec. A node that has just woken mispredicts each call of an interface, so the
+   * usual kinds are told apart here (journal/cheaper-steps.md).
+   */
+  static void write(Codec codec, WireOutput out, @Nullable Object value) {
+    if (codec instanceof Scalar scalar) {
+      scalar.write(out, value);
+    } else if (codec instanceof RecordCodec record) {
+      record.write(out, value);
+    } else if (codec instanceof OrNull orNull) {
+      orNull.write(out, value);
+    } else if (codec instanceof CollectionCodecs.OfList list) {
+      list.write(out, value);
+    } else {
+      codec.write(out, value);
+    }
+  }
+
+  /** Reads by any codec, as {@link #write} writes. */
+  static @Nullable Object read(Codec codec, WireInput in) {
+    if (codec instanceof Scalar scalar) {
+      return scalar.read(in);
+    } else if (codec instanceof RecordCodec record) {
+      return record.read(in);
+    } else if (codec instanceof OrNull orNull) {
+      return orNull.read(in);
+    } else if (codec instanceof CollectionCodecs.OfList list) {
+      return list.read(in);
+    }
+    return codec.read(in);
   }
 
   static void prepare(Type type) {
@@ -169,13 +198,13 @@ final class Codecs {
     public void write(WireOutput out, @Nullable Object value) {
       out.unsigned(value == null ? 0 : 1);
       if (value != null) {
-        present.write(out, value);
+        Codecs.write(present, out, value);
       }
     }
 
     @Override
     public @Nullable Object read(WireInput in) {
-      return in.flag() ? present.read(in) : null;
+      return in.flag() ? Codecs.read(present, in) : null;
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -17,20 +18,33 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Codecs for lists, sets and maps: a count, and then the items. */
 final class CollectionCodecs {
   /** Keeps nested counts, each plausible alone, from allocating more than the input can fill. */
   private static final int LARGEST_FIRST_ALLOCATION = 1024;
 
+  /** The codec of a list, most of which are empty. */
+  record OfList(Codec item) implements Codec {
+    @Override
+    public void write(WireOutput out, @Nullable Object value) {
+      writeInOrder(out, (List<?>) Objects.requireNonNull(value), item);
+    }
+
+    @Override
+    public Object read(WireInput in) {
+      List<Object> items = CollectionCodecs.read(in, item);
+      return items.isEmpty() ? Collections.emptyList() : Collections.unmodifiableList(items);
+    }
+  }
+
   private CollectionCodecs() {}
 
   static Codec of(Class<?> type, List<Codec> arguments) {
     Codec first = arguments.getFirst();
     if (type == List.class) {
-      return Codecs.<Collection<?>>from(
-          (out, items) -> writeInOrder(out, items, first),
-          in -> Collections.unmodifiableList(read(in, first)));
+      return new OfList(first);
     }
     if (type == Set.class || type == SequencedSet.class) {
       return Codecs.<Collection<?>>from(
@@ -82,9 +96,12 @@ final class CollectionCodecs {
   }
 
   private static void writeInOrder(WireOutput out, Collection<?> items, Codec codec) {
-    out.unsigned(items.size());
-    for (Object item : items) {
-      codec.write(out, item);
+    int count = items.size();
+    out.unsigned(count);
+    if (count > 0) {
+      for (Object item : items) {
+        Codecs.write(codec, out, item);
+      }
     }
   }
 
@@ -92,7 +109,7 @@ final class CollectionCodecs {
     int count = in.count();
     var items = new ArrayList<Object>(Math.min(count, LARGEST_FIRST_ALLOCATION));
     for (int i = 0; i < count; i++) {
-      items.add(codec.read(in));
+      items.add(Codecs.read(codec, in));
     }
     return items;
   }

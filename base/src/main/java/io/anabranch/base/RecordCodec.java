@@ -1,12 +1,10 @@
 package io.anabranch.base;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.MapMaker;
 import com.google.common.hash.HashCode;
 import java.lang.reflect.RecordComponent;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +25,7 @@ final class RecordCodec implements Codec {
   private final @Nullable LastDecoded lastDecoded;
   private final RecordAccess access;
   // Resolved on first use, because a record may contain itself.
-  private final Supplier<Field[]> fields = Suppliers.memoize(this::resolveFields);
+  private volatile Field @Nullable [] fields;
 
   RecordCodec(Class<?> type) {
     this.type = type;
@@ -77,7 +75,7 @@ final class RecordCodec implements Codec {
   }
 
   private void writeFields(WireOutput out, Object record) {
-    Field[] all = fields.get();
+    Field[] all = fields();
     @Nullable Object[] values = access.fields(record);
     int count = all.length;
     while (count > 0 && all[count - 1].nullable && values[count - 1] == null) {
@@ -90,7 +88,7 @@ final class RecordCodec implements Codec {
       if (field == null && !all[i].nullable) {
         throw new NullPointerException(type.getName() + "." + all[i].name + " is not @Nullable");
       }
-      all[i].codec.write(out, field);
+      Codecs.write(all[i].codec, out, field);
     }
     out.leave();
   }
@@ -101,7 +99,7 @@ final class RecordCodec implements Codec {
   }
 
   private Object decode(WireInput in) {
-    Field[] all = fields.get();
+    Field[] all = fields();
     int start = in.position();
     int count = in.count();
     if (appended && count == 0) {
@@ -127,12 +125,12 @@ final class RecordCodec implements Codec {
   }
 
   private Object readFields(WireInput in, int count) {
-    Field[] all = fields.get();
+    Field[] all = fields();
     in.enter();
     var values = new Object[all.length];
     for (int i = 0; i < all.length; i++) {
       if (i < count) {
-        values[i] = all[i].codec.read(in);
+        values[i] = Codecs.read(all[i].codec, in);
       } else if (!all[i].nullable) {
         throw new WireException(type.getName() + " lacks its " + all[i].name);
       }
@@ -146,11 +144,19 @@ final class RecordCodec implements Codec {
   }
 
   void resolve() {
-    var _ = fields.get();
+    var _ = fields();
   }
 
-  private Field[] resolveFields() {
-    return Stream.of(type.getRecordComponents()).map(RecordCodec::field).toArray(Field[]::new);
+  private Field[] fields() {
+    Field[] resolved = fields;
+    return resolved == null ? resolveFields() : resolved;
+  }
+
+  private synchronized Field[] resolveFields() {
+    if (fields == null) {
+      fields = Stream.of(type.getRecordComponents()).map(RecordCodec::field).toArray(Field[]::new);
+    }
+    return fields;
   }
 
   private static Field field(RecordComponent component) {

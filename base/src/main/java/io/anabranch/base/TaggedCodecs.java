@@ -31,9 +31,9 @@ final class TaggedCodecs {
           Class<?> leaf =
               value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
           tags.write(out, leaf);
-          Codecs.of(leaf).write(out, value);
+          Codecs.write(Codecs.of(leaf), out, value);
         },
-        in -> Objects.requireNonNull(Codecs.of(tags.read(in)).read(in)));
+        in -> Objects.requireNonNull(Codecs.read(Codecs.of(tags.read(in)), in)));
   }
 
   private static AnnotatedElement fieldOf(Enum<?> constant) {

@@ -48,7 +48,7 @@ public final class Wire {
 
   private static <T> WireOutput body(Class<T> type, T value) {
     var out = new WireOutput();
-    Codecs.of(type).write(out, value);
+    Codecs.write(Codecs.of(type), out, value);
     return out;
   }
 
@@ -89,7 +89,7 @@ public final class Wire {
   /** Decodes all of a slice, or throws {@link WireException}. */
   public static <T> T decode(Class<T> type, byte[] array, int offset, int length) {
     var in = new WireInput(array, offset, length);
-    Object value = Codecs.of(type).read(in);
+    Object value = Codecs.read(Codecs.of(type), in);
     in.requireEnd();
     return type.cast(Objects.requireNonNull(value));
   }

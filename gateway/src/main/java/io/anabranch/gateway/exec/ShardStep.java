@@ -18,6 +18,7 @@ import io.anabranch.protocol.sql.Plan;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.RowSource;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -165,10 +166,10 @@ public final class ShardStep {
 
   /** Returns the rows of all shards, each of which gives its own in this order. */
   public static RowSource rows(Execution execution, Result result, RowOrder order) {
-    List<RowSource> streams =
-        result.streams().stream()
-            .<RowSource>map(stream -> () -> stream.next(Guest::expect))
-            .toList();
+    var streams = new ArrayList<RowSource>();
+    for (var stream : result.streams()) {
+      streams.add(() -> stream.next(Guest::expect));
+    }
     return execution.owning(
         order.keys().isEmpty() ? RowSource.interleave(streams) : RowSource.merge(streams, order),
         result::close);

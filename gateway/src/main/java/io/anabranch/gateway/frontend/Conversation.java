@@ -292,13 +292,14 @@ final class Conversation implements AutoCloseable {
     }
     runner.requireUsable(count == 0 ? statement.shared : null);
     List<byte @Nullable []> parameters = new ArrayList<>(count);
+    boolean needsTypes = false;
     for (int i = 0; i < count; i++) {
       parameters.add(message.value());
+      needsTypes |= parameterFormats.isBinary(i) && statement.isInferred(i);
     }
     Formats resultFormats = Formats.read(message);
     message.expectEnd();
-    if (IntStream.range(0, count)
-        .anyMatch(i -> parameterFormats.isBinary(i) && statement.isInferred(i))) {
+    if (needsTypes) {
       settleTypes(statement);
     }
     if (!runner.givesRows(statement)) {

@@ -106,7 +106,12 @@ public record Schema(
   }
 
   public Optional<Table> findTable(TableId id) {
-    return tables.stream().filter(table -> table.id().equals(id)).findFirst();
+    for (Table table : tables) {
+      if (table.id().equals(id)) {
+        return Optional.of(table);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns the table that a statement names, or fails as PostgreSQL does. */

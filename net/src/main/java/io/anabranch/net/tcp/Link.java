@@ -16,7 +16,6 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.util.concurrent.Future;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -48,15 +47,16 @@ final class Link {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final long RECONNECT_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
 
-  private record Queued(Envelope envelope, @Nullable Call<?> call, @Nullable Future<?> timer) {}
+  private record Queued(Envelope envelope, @Nullable Call<?> call, long deadlineNanos) {}
 
-  private record Sent(Call<?> call, Future<?> timer) {}
+  private record Sent(Call<?> call, long deadlineNanos) {}
 
   private final Endpoint endpoint;
   private final NodeId to;
   private final Lane lane;
   private final EventLoop thread;
   private final UnhurriedTasks unhurried;
+  private final Alarm alarm;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final LinkedHashMap<Long, Queued> queued = new LinkedHashMap<>();
   private final Map<Long, Sent> sent = new HashMap<>();
@@ -77,6 +77,7 @@ final class Link {
     this.lane = lane;
     thread = endpoint.threads(lane).next();
     unhurried = new UnhurriedTasks(thread);
+    alarm = new Alarm(thread, this::expire);
   }
 
   /** Queues a request, or a message if there is no call. */
@@ -92,13 +93,13 @@ final class Link {
 
   private void submit(Envelope envelope, @Nullable Call<?> call, Duration timeout, Executor way) {
     if (queuedBytes.getAndAdd(weight(envelope)) > MOST_QUEUED_BYTES) {
-      drop(new Queued(envelope, call, null), "too much is queued for it");
+      drop(new Queued(envelope, call, 0), "too much is queued for it");
       return;
     }
     try {
       way.execute(() -> enqueue(envelope, call, timeout));
     } catch (RejectedExecutionException e) {
-      drop(new Queued(envelope, call, null), "this node is stopping");
+      drop(new Queued(envelope, call, 0), "this node is stopping");
     }
   }
 
@@ -127,12 +128,8 @@ final class Link {
 
   private void enqueue(Envelope envelope, @Nullable Call<?> call, Duration timeout) {
     long id = ++lastId;
-    Future<?> timer =
-        call == null
-            ? null
-            : thread.schedule(
-                () -> expire(id), TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
-    queued.put(id, new Queued(envelope, call, timer));
+    long deadline = call == null ? 0 : alarm.ringWithin(timeout);
+    queued.put(id, new Queued(envelope, call, deadline));
     if (channel != null) {
       write(channel);
     } else if (!connecting) {
@@ -145,8 +142,8 @@ final class Link {
       var next = queued.pollFirstEntry();
       Queued item = next.getValue();
       queuedBytes.addAndGet(-weight(item.envelope));
-      if (item.call != null && item.timer != null) {
-        sent.put(next.getKey(), new Sent(item.call, item.timer));
+      if (item.call != null) {
+        sent.put(next.getKey(), new Sent(item.call, item.deadlineNanos));
       }
       open.write(
           Frame.of(
@@ -156,6 +153,24 @@ final class Link {
           open.voidPromise());
     }
     open.flush();
+  }
+
+  private void expire() {
+    long now = System.nanoTime();
+    var deadlines = new HashMap<Long, Long>();
+    sent.forEach((id, request) -> deadlines.put(id, request.deadlineNanos));
+    queued.forEach((id, item) -> {
+      if (item.call != null) {
+        deadlines.put(id, item.deadlineNanos);
+      }
+    });
+    deadlines.forEach((id, deadline) -> {
+      if (deadline - now <= 0) {
+        expire(id);
+      } else {
+        alarm.ringBy(deadline);
+      }
+    });
   }
 
   private void expire(long id) {
@@ -232,7 +247,6 @@ final class Link {
     sent.clear();
     dropQueued(reason);
     for (Sent request : unanswered) {
-      request.timer.cancel(false);
       request.call.fail(new CallException.OutcomeUnknown("lost " + to + ": " + reason));
     }
   }
@@ -252,9 +266,6 @@ final class Link {
 
   private void drop(Queued item, String reason) {
     queuedBytes.addAndGet(-weight(item.envelope));
-    if (item.timer != null) {
-      item.timer.cancel(false);
-    }
     if (item.call != null) {
       // A firewall may turn this node away from one that runs, but that one's own calls show it.
       boolean down = turnedAway && !endpoint.callers().ping(to);
@@ -341,7 +352,6 @@ final class Link {
     private void answered(Frame frame) {
       Sent request = sent.remove(frame.id());
       if (request != null) {
-        request.timer.cancel(false);
         request.call.complete(frame.reply());
       }
     }

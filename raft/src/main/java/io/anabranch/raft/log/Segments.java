@@ -122,9 +122,11 @@ final class Segments implements Closeable {
   }
 
   List<Extent> extents() {
-    return chain.stream()
-        .map(segment -> new Extent(segment.previous().index(), segment.fileBytes()))
-        .toList();
+    var extents = new ArrayList<Extent>(chain.size());
+    for (Segment segment : chain) {
+      extents.add(new Extent(segment.previous().index(), segment.fileBytes()));
+    }
+    return extents;
   }
 
   /** Makes the position the last entry. If the log does not hold it, the log starts over there. */

@@ -211,7 +211,8 @@ final class RunningStatement extends RunningStep {
       var at = new ReadAt(past.stamp(), false);
       after(term.stamps().fence(at.stamp()), _ -> findInPast(compiled, at));
     } else if (namesOneRow(compiled)) {
-      found = arguments.keys().stream().map(key -> new Candidate(key, null)).toList();
+      List<Bytes> keys = arguments.keys();
+      found = keys.isEmpty() ? List.of() : List.of(new Candidate(keys.getFirst(), null));
       after(transactions.prepared().awaitFinalRows(statement, source), _ -> goOn());
     } else {
       after(

@@ -261,7 +261,10 @@ public final class Scan implements Pass {
 
   private Slice take() {
     List<Tuple> results = sink.take(ended);
-    long bytes = results.stream().mapToLong(tuple -> Heap.ofArray(tuple.weight())).sum();
+    long bytes = 0;
+    for (Tuple tuple : results) {
+      bytes += Heap.ofArray(tuple.weight());
+    }
     // A large last page is counted too, until its reader asks for the next and finds the end.
     boolean more = !ended || !sink.isEmpty() || bytes > LARGE_PAGE_BYTES;
     if (more) {

@@ -43,7 +43,13 @@ public record DatabaseSwitches(long newest, List<SwitchRecord> records, History 
   }
 
   public List<SwitchRecord> active() {
-    return records.stream().filter(SwitchRecord::active).toList();
+    var active = new ArrayList<SwitchRecord>();
+    for (SwitchRecord record : records) {
+      if (record.active()) {
+        active.add(record);
+      }
+    }
+    return active;
   }
 
   /** Returns whether a replica may be building shadows. */

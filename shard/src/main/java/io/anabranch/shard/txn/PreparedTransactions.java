@@ -10,6 +10,7 @@ import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.term.ShardTerm;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -117,15 +118,16 @@ public final class PreparedTransactions {
   private CompletableFuture<Void> await(
       Predicate<ShardTransaction> which,
       Function<ShardTransaction, CompletableFuture<Void>> event) {
-    if (prepared.isEmpty()) {
+    var events = new ArrayList<CompletableFuture<Void>>();
+    for (ShardTransaction transaction : prepared) {
+      if (which.test(transaction)) {
+        events.add(ifMaybeVisible(transaction, event));
+      }
+    }
+    if (events.isEmpty()) {
       return NOTHING;
     }
-    CompletableFuture<Void> all =
-        CompletableFuture.allOf(
-            prepared.stream()
-                .filter(which)
-                .map(transaction -> ifMaybeVisible(transaction, event))
-                .toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Void> all = CompletableFuture.allOf(events.toArray(CompletableFuture<?>[]::new));
     return all.isDone() ? NOTHING : term.onLoop(all);
   }
 
