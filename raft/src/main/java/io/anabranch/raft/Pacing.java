@@ -45,7 +45,6 @@ final class Pacing {
   private final Deque<Flight> entries = new ArrayDeque<>();
   private final Deque<Flight> questions = new ArrayDeque<>();
   private long nextNanos;
-  private long lastSent;
   private long tripNanos;
   private long deviationNanos;
 
@@ -55,7 +54,6 @@ final class Pacing {
 
   /** A {@linkplain Spares spare} goes by the rate alone. */
   boolean allows(Pace pace, long nowNanos) {
-    if (pace == Pace.BATCHED && io.anabranch.base.Knobs.gap > 0) return nowNanos - lastSent >= io.anabranch.base.Knobs.gap;
     return nowNanos - nextNanos >= 0
         || (pace != Pace.SPARE && entries.isEmpty() && questions.isEmpty());
   }
@@ -106,7 +104,6 @@ final class Pacing {
 
   private void charge(Pace pace, long nowNanos) {
     long gap = pace.gapNanos;
-    lastSent = nowNanos;
     nextNanos = nowNanos + Math.clamp(nextNanos - nowNanos, -SAVED_GAPS * gap, 0) + gap;
   }
 

@@ -23,8 +23,6 @@ final class Host implements IoHandler {
   private final Executor loop;
   private final Queue<Guest> woken = new ArrayDeque<>();
   private volatile boolean hosting;
-  private volatile Thread sleeper;
-  private long lastLook = System.nanoTime();
 
   private Host(IoHandler sockets, Executor loop) {
     this.sockets = sockets;
@@ -69,8 +67,6 @@ final class Host implements IoHandler {
   @Override
   public void wakeup() {
     if (!hosting) {
-      Thread asleep = sleeper;
-      if (asleep != null) java.util.concurrent.locks.LockSupport.unpark(asleep); else
       sockets.wakeup();
     }
   }
@@ -83,15 +79,6 @@ final class Host implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    long until = lastLook + io.anabranch.base.Knobs.gather;
-    if (until - System.nanoTime() > 0) {
-      sleeper = Thread.currentThread();
-      if (!context.canBlock()) { sleeper = null; return 0; }
-      java.util.concurrent.locks.LockSupport.parkNanos(until - System.nanoTime());
-      sleeper = null;
-      if (until - System.nanoTime() > 0) return 0;
-    }
-    lastLook = System.nanoTime();
     return sockets.run(context);
   }
 

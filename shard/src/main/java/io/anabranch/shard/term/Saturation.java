@@ -40,7 +40,13 @@ final class Saturation {
    * @param usual whether the {@link UsualLoad} explains it
    */
   record Look(
-      Duration since, int backlog, int done, boolean refused, Duration delay, boolean excused, boolean usual) {
+      Duration since,
+      int backlog,
+      int done,
+      boolean refused,
+      Duration delay,
+      boolean excused,
+      boolean usual) {
     Look unexcused() {
       return new Look(since, backlog, done, refused, delay, false, usual);
     }

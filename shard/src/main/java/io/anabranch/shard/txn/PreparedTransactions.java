@@ -127,7 +127,8 @@ public final class PreparedTransactions {
     if (events.isEmpty()) {
       return NOTHING;
     }
-    CompletableFuture<Void> all = CompletableFuture.allOf(events.toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(events.toArray(CompletableFuture<?>[]::new));
     return all.isDone() ? NOTHING : term.onLoop(all);
   }
 

@@ -51,14 +51,16 @@ class SaturationTest {
 
   @Test
   void manyClientsMayWaitForASlowDisk() {
-    assertUnlimited(
-        _ -> new Saturation.Look(ShardTerm.TICK, 2000, 250, false, Duration.ofMillis(400), false, false));
+    assertUnlimited(_ ->
+        new Saturation.Look(
+            ShardTerm.TICK, 2000, 250, false, Duration.ofMillis(400), false, false));
   }
 
   @Test
   void writesBehindAFollowersFullWindowMayWaitForOverFourSyncs() {
-    assertUnlimited(
-        _ -> new Saturation.Look(ShardTerm.TICK, 1100, 125, false, Duration.ofMillis(200), false, false));
+    assertUnlimited(_ ->
+        new Saturation.Look(
+            ShardTerm.TICK, 1100, 125, false, Duration.ofMillis(200), false, false));
   }
 
   @Test

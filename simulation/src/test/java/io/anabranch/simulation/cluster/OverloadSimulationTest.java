@@ -177,7 +177,9 @@ class OverloadSimulationTest {
       world.check(!refused.isEmpty(), "overload is refused");
     }
 
-    /** The spell comes twice. Only the second lasts long enough to be no different from overload. */
+    /**
+     * The spell comes twice. Only the second lasts long enough to be no different from overload.
+     */
     void slowSpell() {
       prepare();
       launch(

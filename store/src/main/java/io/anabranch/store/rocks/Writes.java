@@ -45,7 +45,9 @@ public final class Writes {
 
   private record Write(Space space, Bytes key, List<Bytes> pieces) {
     Bytes joined() {
-      return pieces.size() == 1 ? pieces.getFirst() : pieces.stream().reduce(Keys::join).orElseThrow();
+      return pieces.size() == 1
+          ? pieces.getFirst()
+          : pieces.stream().reduce(Keys::join).orElseThrow();
     }
   }
 
