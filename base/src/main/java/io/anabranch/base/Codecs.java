@@ -107,6 +107,7 @@ final class Codecs {
    * Writes by any codec. A node that has just woken mispredicts each call of an interface, so the
    * usual kinds are told apart here (journal/cheaper-steps.md).
    */
+  @SuppressWarnings("IfChainToSwitch") // A switch on types is one more call.
   static void write(Codec codec, WireOutput out, @Nullable Object value) {
     if (codec instanceof Scalar scalar) {
       scalar.write(out, value);
@@ -122,6 +123,7 @@ final class Codecs {
   }
 
   /** Reads by any codec, as {@link #write} writes. */
+  @SuppressWarnings("IfChainToSwitch")
   static @Nullable Object read(Codec codec, WireInput in) {
     if (codec instanceof Scalar scalar) {
       return scalar.read(in);
