@@ -24,7 +24,7 @@ final class UsualLoad {
 
   /** Hears, at a moment without a backlog, how much has been done in all. */
   synchronized void calm(long done, long nowNanos) {
-    long since = nowNanos - calmNanos;
+    double since = (double) (nowNanos - calmNanos);
     perNano += (done - doneWhenCalm - perNano * since) / Math.max(MEMORY_NANOS, since);
     doneWhenCalm = done;
     calmNanos = nowNanos;
