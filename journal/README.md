@@ -65,6 +65,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [waiting-for-a-quick-disk](waiting-for-a-quick-disk.md) | A leader waits for a quick disk, since a trip to another thread costs more |
 | [refusals-at-the-peak](refusals-at-the-peak.md) | A leader refuses nothing while it only does its usual work slowly |
 | [cheaper-steps](cheaper-steps.md) | What is left of a write's cost, and why gathering does not help |
+| [a-gateway-in-a-backlog](a-gateway-in-a-backlog.md) | A warm gateway's compiler gives way |
 | [short-outages](short-outages.md) | Outages that Raft does not see |
 | [handshakes-at-failover](handshakes-at-failover.md) | Nodes stay connected, so a new leader needs no handshake |
 | [backlog-at-failover](backlog-at-failover.md) | A new leader takes resent writes a few at a time |

@@ -40,6 +40,7 @@ record GatewayService(Gateway gateway) implements Service {
       GatewayRehearsal.run(
           ports, tls, node.folder().scratch(), config.cluster() == Cluster.PRODUCTION);
     }
+    FirstCompiling.lowerOptimizerAfterwards(node.scheduler());
     var address = new SqlAddress(sqlAddress(config), config.needsTls());
     node.transport()
         .serve(

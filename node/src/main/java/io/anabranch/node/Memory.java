@@ -25,8 +25,6 @@ public final class Memory {
    */
   private static final List<String> QUIET_COMPILER =
       List.of(
-          // The optimizer's threads must all be there when their priority is lowered.
-          "-XX:-UseDynamicNumberOfCompilerThreads",
           // A warm-up's threads give way as the optimizer's do.
           "-XX:ThreadPriorityPolicy=1",
           "-XX:JavaPriority1_To_OSPriority=10",
@@ -160,6 +158,10 @@ public final class Memory {
     if (node.role() != NodeRole.CATALOG && node.memory().bytes() < SMALL_BYTES) {
       // Their number follows the machine's cores, and each takes tens of megabytes while it works.
       options.add("-XX:CICompilerCount=2");
+    }
+    if (node.role() != NodeRole.CATALOG) {
+      // The optimizer's threads must all be there when their priority is lowered.
+      options.add("-XX:-UseDynamicNumberOfCompilerThreads");
     }
     if (node.role() == NodeRole.GATEWAY) {
       // Its sessions are guests of the network's threads.
