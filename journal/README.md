@@ -119,6 +119,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [feed-costs](feed-costs.md) | What the feed costs, and how it catches up |
 | [one-build-for-a-migration](one-build-for-a-migration.md) | The statements of a migration share one build |
 | [no-copies](no-copies.md) | A branch computes cheap rewrites as it reads, and its trees pass to a merge's new rows |
+| [masks](masks.md) | Masks are a translation before a branch's edits, and what else had to be kept from telling a value |
 | [branches-across-merges](branches-across-merges.md) | Other branches stay fed through a merge |
 | [reversible-conversions](reversible-conversions.md) | They go on only across an exact conversion |
 | [bystanders](bystanders.md) | Otherwise they are rebased, if that is harmless |

@@ -6,7 +6,7 @@ import { failedClosings } from "./closings.js";
 import { h, render } from "./dom.js";
 import { sampleLatency } from "./latency.js";
 import { allNodesUp, backupPage, nodesInTrouble, sessionsPage } from "./operations.js";
-import { auditPage, branchPage, clusterPage, mergesPage } from "./pages.js";
+import { auditPage, branchPage, clusterPage, masksPage, mergesPage } from "./pages.js";
 import { card, code, note, quiet } from "./widgets.js";
 
 const REFRESH_MS = 1000;
@@ -16,6 +16,7 @@ const SECTIONS = {
     page: (context, name) => (name ? branchPage(context, name) : branchesPage(context)),
   },
   merges: { title: "Merges", page: mergesPage },
+  masks: { title: "Masks", page: masksPage },
   cluster: { title: "Cluster", page: clusterPage },
   sessions: { title: "Sessions", page: sessionsPage },
   backup: { title: "Backup", page: backupPage, role: "administrator" },

@@ -12,7 +12,7 @@ const typed = userMap();
 const known = (format, value) => (typeof value === "number" ? format(value) : "unknown");
 const lags = (branch) => branch.state === "live" && branch.lag_ms >= LAGGING_MS;
 const mergeState = (branch) => (branch.merge_conflicts ? "conflicts" : branch.merge);
-const marks = (branch) => [branch.state, ...["building", "edited", "locked"].filter((mark) => branch[mark])];
+const marks = (branch) => [branch.state, ...["building", "edited", "locked", "unmasked"].filter((mark) => branch[mark])];
 
 function matches(branch, filter) {
   const text = [branch.name, branch.owner, ...marks(branch), mergeState(branch), lags(branch) ? "lagging" : ""].join(" ");

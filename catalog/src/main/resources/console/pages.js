@@ -164,6 +164,21 @@ export async function clusterPage() {
   return [card("Cluster", health, latencyPanel()), movesCard(), upgradeCard(), clusters];
 }
 
+export async function masksPage() {
+  const { masks } = await get("masks");
+  const columns = [
+    ["Table", (mask) => mask.table],
+    ["Column", (mask) => mask.column],
+    ["Kind", (mask) => [mask.kind, mask.note && quiet(mask.note)]],
+    ["Reviewed", (mask) => (mask.reviewed ? "yes" : h("span", { class: "badge warn" }, "not yet"))],
+  ];
+  return card(
+    "Masks",
+    masks.length > 0 ? table(columns, masks) : quiet("There are none, so branches show production's real values."),
+    quiet(["An administrator sets or reviews one with ", code("anabranch mask set TABLE.COLUMN --as KIND")]),
+  );
+}
+
 export async function auditPage() {
   const { entries } = await get("audit");
   const columns = [

@@ -95,13 +95,23 @@ public final class ApiClient {
 
   public Operation createBranch(
       String branch, boolean paused, @Nullable Duration expires, @Nullable Instant at) {
+    return createBranch(branch, paused, expires, at, false);
+  }
+
+  public Operation createBranch(
+      String branch,
+      boolean paused,
+      @Nullable Duration expires,
+      @Nullable Instant at,
+      boolean unmasked) {
     return call(
         Endpoint.CREATE,
         branch,
         new Messages.CreateBranch(
             paused,
             expires == null ? null : expires.toSeconds(),
-            at == null ? null : at.toString()));
+            at == null ? null : at.toString(),
+            unmasked));
   }
 
   public Operation dropBranch(String branch) {
@@ -317,6 +327,27 @@ public final class ApiClient {
 
   public Users.User me() {
     return call(Endpoint.ME, "");
+  }
+
+  public MaskList masks() {
+    return call(Endpoint.MASKS, "");
+  }
+
+  /** Returns the masks that were set, once every branch has them or has been dropped. */
+  public MaskList setMask(String table, String column, MaskList.Kind kind) {
+    MaskList.Setting setting =
+        call(Endpoint.MASK_SET, "", new MaskList.Request(table, column, kind));
+    for (Operation operation : setting.operations()) {
+      try {
+        await(operation, _ -> {});
+      } catch (ApiException e) {
+        if (branches().branches().stream()
+            .anyMatch(left -> left.name().equals(operation.branch()))) {
+          throw e;
+        }
+      }
+    }
+    return new MaskList(setting.masks());
   }
 
   public Users users() {

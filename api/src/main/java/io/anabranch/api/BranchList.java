@@ -27,5 +27,6 @@ public record BranchList(List<Entry> branches) {
       boolean mergeConflicts,
       boolean locked,
       boolean building,
-      boolean edited) {}
+      boolean edited,
+      boolean unmasked) {}
 }

@@ -112,6 +112,10 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
   public static final Endpoint<ImportStatus.Announcement, Empty> IMPORT_ANNOUNCE =
       new Endpoint<>(Method.POST, "/import", ImportStatus.Announcement.class, Empty.class);
 
+  public static final Endpoint<Empty, MaskList> MASKS = get("/masks", MaskList.class);
+  public static final Endpoint<MaskList.Request, MaskList.Setting> MASK_SET =
+      new Endpoint<>(Method.POST, "/masks", MaskList.Request.class, MaskList.Setting.class);
+
   public static final Endpoint<Empty, Users.User> ME = get("/me", Users.User.class);
   public static final Endpoint<Empty, Users> USERS = get("/users", Users.class);
   public static final Endpoint<Roles, Users.Token> USER_ADD =

@@ -15,7 +15,15 @@ public final class Messages {
   }
 
   /** Creates a branch, which is dropped by itself if it has an expiry. */
-  public record CreateBranch(boolean paused, @Nullable Long expiresInSeconds, @Nullable String at) {
+  public record CreateBranch(
+      boolean paused,
+      @Nullable Long expiresInSeconds,
+      @Nullable String at,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unmasked) {
+    public CreateBranch(boolean paused, @Nullable Long expiresInSeconds, @Nullable String at) {
+      this(paused, expiresInSeconds, at, false);
+    }
+
     public CreateBranch(boolean paused, @Nullable Long expiresInSeconds) {
       this(paused, expiresInSeconds, null);
     }

@@ -187,7 +187,7 @@ final class ShardPair implements AutoCloseable {
 
   private SwitchPlan.Anchor anchor(DatabaseId id, long version, SchemaChange edits) {
     return copiers.contains(id)
-        ? new SwitchPlan.Anchor(version, edits, true, true, null)
+        ? new SwitchPlan.Anchor(version, edits, true, true, null, null)
         : new SwitchPlan.Anchor(version, edits);
   }
 

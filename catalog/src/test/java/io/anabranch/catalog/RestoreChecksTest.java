@@ -113,7 +113,8 @@ class RestoreChecksTest {
             new TreeMap<>(),
             null,
             null,
-            schemaHeapBytes);
+            schemaHeapBytes,
+            null);
     Blob records = archive.put(Names.RECORDS, 1, Wire.encode(SavedRecords.class, saved));
     Blob counters =
         archive.put(

@@ -38,9 +38,13 @@ final class BranchCommand extends Subcommand {
               paramLabel = "DURATION",
               description = "Drop it after this long, such as 12h or 7d.")
           @Nullable Duration expires,
+      @Option(
+              names = "--unmasked",
+              description = "Show real values, only to users who may read production.")
+          boolean unmasked,
       @Option(names = "--no-wait", description = "Return at once.") boolean noWait) {
     ApiClient client = tool.client();
-    Operation creation = client.createBranch(name, paused, expires, at);
+    Operation creation = client.createBranch(name, paused, expires, at, unmasked);
     if (!noWait) {
       follow(client, creation);
     }
@@ -53,7 +57,7 @@ final class BranchCommand extends Subcommand {
         tool.client().branches(),
         list ->
             Words.table(
-                "BRANCH,STATE,OWNER,CREATED,EXPIRES,MERGE,LOCKED,PROBLEM",
+                "BRANCH,STATE,OWNER,CREATED,EXPIRES,MERGE,LOCKED,UNMASKED,PROBLEM",
                 list.branches(),
                 branch ->
                     Arrays.asList(
@@ -64,6 +68,7 @@ final class BranchCommand extends Subcommand {
                         branch.expiresAt(),
                         branch.merge(),
                         branch.locked() ? "locked" : null,
+                        branch.unmasked() ? "unmasked" : null,
                         branch.problem())));
   }
 

@@ -50,6 +50,7 @@ public final class Main {
           new Entry("upgrade", () -> new UpgradeCommand()),
           new Entry("backup", () -> new BackupCommand()),
           new Entry("restore", () -> new RestoreCommand()),
+          new Entry("mask", () -> new MaskCommand()),
           new Entry("user", () -> new UserCommand()),
           new Entry("audit", () -> new ClusterCommands.Audit()),
           new Entry("bench", () -> new BenchCommand()),

@@ -2,11 +2,13 @@ package io.anabranch.protocol;
 
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.Fallibility;
+import io.anabranch.model.change.Masking;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.TableId;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +155,33 @@ public record SwitchPlan(
     return copy(fromVersion, overlap, pinning, seeds);
   }
 
+  /** Returns a branch's switch with masks before its edits. */
+  public SwitchPlan with(Masking masks) {
+    Anchor clear = Objects.requireNonNull(anchor);
+    var masked =
+        new Anchor(
+            clear.productionVersion,
+            clear.edits,
+            clear.shortcuts,
+            clear.strict,
+            clear.computes,
+            masks);
+    return new SwitchPlan(
+        fromVersion,
+        change,
+        masked,
+        mustBeEmpty,
+        discardsOwnRows,
+        defersBuild,
+        keepsIndexes,
+        overlap,
+        keepsRows,
+        revert,
+        resetTables,
+        pinning,
+        planting);
+  }
+
   public HistoryRequests.Planting seeds() {
     return planting == null ? HistoryRequests.Planting.NONE : planting;
   }
@@ -224,22 +253,28 @@ public record SwitchPlan(
    *     those are listed as misfits, and a reset remembers every table whose rows it takes
    * @param computes true from version 7: a table that is cheap to compute on each read is not
    *     copied, and copies that differ only in their columns' ids are shared
+   * @param masks from version 7: what hides production's values from the edits, if anything does
    */
   public record Anchor(
       long productionVersion,
       SchemaChange edits,
       @Nullable Boolean shortcuts,
       @Nullable Boolean strict,
-      @Nullable Boolean computes) {
+      @Nullable Boolean computes,
+      @Nullable Masking masks) {
     /** For the catalog, which plans each switch once for all replicas. */
     public Anchor(long productionVersion, SchemaChange edits) {
-      this(productionVersion, edits, true, true, VersionGate.allows(7) ? true : null);
+      this(productionVersion, edits, true, true, VersionGate.allows(7) ? true : null, null);
     }
 
     /** Returns the anchor of a branch without edits, for a shard that is applying its log. */
     public static Anchor unedited(
         long productionVersion, @Nullable Boolean shortcuts, @Nullable Boolean computes) {
-      return new Anchor(productionVersion, SchemaChange.NONE, shortcuts, null, computes);
+      return new Anchor(productionVersion, SchemaChange.NONE, shortcuts, null, computes, null);
+    }
+
+    public Masking masking() {
+      return masks == null ? Masking.NONE : masks;
     }
 
     public boolean computesOnRead() {

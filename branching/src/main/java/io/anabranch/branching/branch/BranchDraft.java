@@ -8,6 +8,7 @@ import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.InPlace;
+import io.anabranch.model.change.Masking;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -412,7 +413,8 @@ public final class BranchDraft {
     }
     Placement production = mirror.placement(change.id());
     Optional<BaseTable> successor = succeed(present, swap, change, production.rows());
-    if (successor.isPresent()) {
+    // The other ways undo the swap before any mask, where an error would quote a real value.
+    if (successor.isPresent() || Masking.isIn(present.mapping())) {
       return successor;
     }
     Optional<BaseTable> built = Optional.ofNullable(withAllTrees(present, shadows));
@@ -598,7 +600,8 @@ public final class BranchDraft {
         : Maps.filterKeys(
             untouched(base, change.change()),
             table ->
-                Objects.equals(overlay.pinned().get(table), change.overlay().pinned().get(table)));
+                Objects.equals(overlay.pinned().get(table), change.overlay().pinned().get(table))
+                    && anchor.masking().of(table).equals(change.anchor().masking().of(table)));
   }
 
   private static Map<TableId, BaseTable> untouched(Base base, SchemaChange change) {

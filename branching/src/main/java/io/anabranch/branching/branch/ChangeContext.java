@@ -4,7 +4,6 @@ import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Placer;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.RowMapping;
-import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -47,12 +46,8 @@ public record ChangeContext(
             TableId id = table.id();
             Overlay.Pinned pin = pins.get(id);
             RowMapping mapping =
-                pin == null
-                    ? mappings.get(id)
-                    : anchor.edits().find(id).orElse(null) instanceof TableChange.Altered edit
-                        ? edit.rows()
-                        : RowMapping.identity(table.layout());
-            if (mapping != null) {
+                pin == null ? mappings.get(id) : History.fromBase(anchor, table).orElse(null);
+            if (mapping != null && !anchor.masking().withheld().contains(id)) {
               BaseTable planned = kept.get(id);
               if (planned == null) {
                 Table source = pin == null ? production.schema().table(id) : pin.source();

@@ -8,6 +8,7 @@ import io.anabranch.model.change.OnRead;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.MaskCalls;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
@@ -50,7 +51,7 @@ final class ComputedTable {
   BaseTable place(Placer placer) {
     List<Placement.Guard> guards = new ArrayList<>();
     mapping.values().stream()
-        .filter(OnRead::isComputed)
+        .filter(value -> OnRead.isComputed(value) && !MaskCalls.is(value))
         .forEach(value -> guards.add(placer.evaluates(rows, value)));
     guards.addAll(placer.constraints(source, rows, table, mapping));
     Map<IndexId, TreeId> indexes = new HashMap<>();

@@ -117,23 +117,36 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
       TableChange edit = anchor.edits().find(table.id()).orElse(null);
       if (edit instanceof TableChange.Created
           || pinned.contains(table.id())
+          || anchor.masking().withheld().contains(table.id())
           || !span.keeps(table.id())) {
         continue;
       }
-      RowMapping edited =
-          edit instanceof TableChange.Altered altered
-              ? altered.rows()
-              : RowMapping.identity(table.layout());
       Optional<RowMapping> mapping =
-          span.backward()
-              ? undone(table.id(), span, edited, anchor)
-              : span.redone(table.id(), edited);
+          fromBase(anchor, table)
+              .flatMap(edited ->
+                  span.backward()
+                      ? undone(table.id(), span, edited, anchor)
+                      : span.redone(table.id(), edited));
       if (mapping.isEmpty()) {
         return Optional.empty();
       }
       mappings.put(table.id(), mapping.get());
     }
     return Optional.of(mappings);
+  }
+
+  /**
+   * Returns how the rows of a branch's base become its own: by the masks, and then by the edits.
+   * Every table that shows production's rows is planned from this.
+   */
+  static Optional<RowMapping> fromBase(SwitchPlan.Anchor anchor, Table table) {
+    return anchor
+        .masking()
+        .before(
+            table.id(),
+            anchor.edits().find(table.id()).orElse(null) instanceof TableChange.Altered altered
+                ? altered.rows()
+                : RowMapping.identity(table.layout()));
   }
 
   private static boolean losesOwnKey(TableId table, Span span, RowMapping edited) {

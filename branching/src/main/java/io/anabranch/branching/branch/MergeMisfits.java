@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.read.TableMisfits.Found;
+import io.anabranch.model.change.Masking;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
@@ -42,12 +43,13 @@ public final class MergeMisfits {
       if (!(merge.find(all.table().id()).orElse(null) instanceof TableChange.Altered change)) {
         continue;
       }
-      if (undoesNothing || all.table().equals(change.after())) {
+      BaseTable base = Objects.requireNonNull(branch.base().tables().get(change.id()));
+      // Trying a masked table's real rows would let a request test guesses.
+      if (undoesNothing || all.table().equals(change.after()) || Masking.isIn(base.mapping())) {
         Misfit.Listing listing = TableMisfits.list(List.of(all), limit - first.size());
         count += listing.count();
         first.addAll(listing.first());
       } else if (Hidden.strip(all.source()).layout().equals(change.before().layout())) {
-        BaseTable base = Objects.requireNonNull(branch.base().tables().get(change.id()));
         List<Found> unfit = stillUnfit(all, change, all.trees().open(base.sourceRows()));
         count += unfit.size();
         unfit.stream().limit(limit - first.size()).map(all::describe).forEach(first::add);

@@ -9,6 +9,7 @@ import io.anabranch.model.change.Translator;
 import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.MaskCalls;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
@@ -196,7 +197,8 @@ public final class Placer {
       }
     }
     for (Check check : checks) {
-      Expr overSource = Exprs.substitute(check.condition(), values);
+      // A check that the real values meet makes no misfit of a masked one.
+      Expr overSource = MaskCalls.without(Exprs.substitute(check.condition(), values));
       if (source.validChecks().stream()
           .noneMatch(enforced -> enforced.condition().equals(overSource))) {
         guards.add(

@@ -9,6 +9,7 @@ import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.MaskPolicy;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.ProductionHistory;
 import io.anabranch.catalog.state.RevertWindow;
@@ -45,7 +46,8 @@ final class CatalogHost implements BackupHost {
       long lastAudited,
       ProductionHistory.Ages ages,
       CatalogState.@Nullable Loss loss,
-      long schemaHeapBytes) {}
+      long schemaHeapBytes,
+      @Nullable MaskPolicy masks) {}
 
   private record Encoded(Snapshot snapshot, Bytes bytes) {}
 
@@ -112,7 +114,8 @@ final class CatalogHost implements BackupHost {
             state.audit().lastEntry().getKey(),
             state.production().ages(),
             state.loss(),
-            heapOf(state.production().current()));
+            heapOf(state.production().current()),
+            state.maskPolicy());
     return state.production().current().version() == schemaVersion
         ? Optional.of(new Records(state.lastNumber(), () -> encode(snapshot)))
         : Optional.empty();
@@ -136,7 +139,8 @@ final class CatalogHost implements BackupHost {
               audit,
               snapshot.ages(),
               snapshot.loss(),
-              snapshot.schemaHeapBytes());
+              snapshot.schemaHeapBytes(),
+              snapshot.masks());
       last = new Encoded(snapshot, Wire.encode(SavedRecords.class, records.settled()));
     }
     return last.bytes();

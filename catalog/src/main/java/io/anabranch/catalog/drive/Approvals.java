@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.anabranch.api.Diff;
@@ -69,9 +70,17 @@ public final class Approvals {
   }
 
   public static List<String> warnings(CatalogState state, Branch branch, MergeResult diff) {
-    return Stream.concat(
+    List<String> masked =
+        state.isMasked(branch.id())
+            ? state.masks().readBy(diff.forProduction(), state.production().current())
+            : List.of();
+    return Streams.concat(
             diff.warnings().stream(),
-            Keeping.warnings(state, branch, diff.forProduction()).stream())
+            Keeping.warnings(state, branch, diff.forProduction()).stream(),
+            masked.stream()
+                .map(
+                    "It reads %s, which is masked, so the branch's test proves little. The merge is built and checked on the real values."
+                        ::formatted))
         .toList();
   }
 

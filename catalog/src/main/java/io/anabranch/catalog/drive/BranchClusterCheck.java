@@ -170,6 +170,8 @@ final class BranchClusterCheck {
             null,
             true,
             null,
+            null,
+            null,
             null);
     draft.put(branch);
     draft.audit(FINDER, "branch.found", branch.name(), "only the branch cluster knew of it");

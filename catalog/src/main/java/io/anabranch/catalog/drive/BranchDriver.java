@@ -11,6 +11,7 @@ import io.anabranch.catalog.history.BranchSeeds;
 import io.anabranch.catalog.history.Pinnings;
 import io.anabranch.catalog.history.ToolRows;
 import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
@@ -20,6 +21,7 @@ import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Feeding;
@@ -104,11 +106,19 @@ final class BranchDriver {
     if (create.at() != null) {
       tellLock(true);
     }
+    CatalogState state = term.state();
+    if (state.restrictedBranches().contains(id)
+        && !UserPublisher.forBranches(leader).publish(state)) {
+      throw new CallException.NotDelivered("a branch shard has yet to learn who may connect");
+    }
     shards.askAll(new BranchRequests.Open(id));
     shards.witnessEachOther(id);
   }
 
-  /** The switch that stops the feed of migration tools' tables, before any client comes. */
+  /**
+   * The switch that brings the masks, and stops the feed of migration tools' tables, before any
+   * client comes.
+   */
   private final class FirstPinning implements SwitchDriver.Owner {
     private final Task.Create create;
 
@@ -136,7 +146,7 @@ final class BranchDriver {
 
     @Override
     public void cancelled(CatalogTerm catalog, Task owner, Failure failure) {
-      throw abandon(failure, "its history of migrations could not be set");
+      throw abandon(failure, "its masks or its history of migrations could not be set");
     }
 
     @Override
@@ -199,14 +209,17 @@ final class BranchDriver {
           if (past != null) {
             past.record(draft);
           }
-          if (Pinnings.changeAnything(pinnings)) {
+          if (Pinnings.changeAnything(pinnings) || draft.state().isMasked(id)) {
             var anchor = new SwitchPlan.Anchor(schema.version(), SchemaChange.NONE);
             draft.put(
                 task,
                 new Switch(
                         draft.nextOrder(),
                         id,
-                        new SwitchPlan(schema.version(), SchemaChange.NONE, anchor),
+                        // Indexes on masked columns are built afterwards, as for DDL.
+                        draft.state().isMasked(id)
+                            ? SwitchPlan.edit(schema.version(), SchemaChange.NONE, anchor)
+                            : new SwitchPlan(schema.version(), SchemaChange.NONE, anchor),
                         List.of())
                     .pinning(pinnings));
           }

@@ -162,6 +162,7 @@ public final class Dispatcher {
         case Task.Resume _ -> new BranchDriver(leader, cuts, task).resume(guard);
         case Task.SetLock(boolean locked) -> new BranchDriver(leader, cuts, task).setLock(locked);
         case Task.Reset reset -> new SchemaDriver(leader, guard, task).reset(reset.tables());
+        case Task.Remask remask -> new MaskDriver(leader, task, remask).run(guard);
         case Task.Drop _ -> new BranchDriver(leader, cuts, task).drop();
         case Task.RunDdl ddl -> new SchemaDriver(leader, guard, task).ddl(ddl);
         case Task.Rebase _ -> new SchemaDriver(leader, guard, task).rebase();

@@ -73,7 +73,11 @@ final class HeadStartDriver {
     boolean approved =
         merge.state() == State.APPROVED && Approvals.uncovered(state, merge, diff).isEmpty();
     // What nobody has approved runs beside production's writes only if it cannot hold them up.
-    if (change.isEmpty() || !(approved || CheapChanges.includes(change))) {
+    // Nor may its progress tell how a guess at a masked value fares.
+    boolean harmless =
+        CheapChanges.includes(change)
+            && state.masks().readBy(change, state.production().current()).isEmpty();
+    if (change.isEmpty() || !(approved || harmless)) {
       throw new Stopped(Failure.CANCELLED);
     }
     long version = state.production().current().version();
@@ -82,7 +86,9 @@ final class HeadStartDriver {
       CatalogState now = draft.state();
       requireGoesOn(now);
       var queue = new ProductionQueue(now);
-      if (now.production().current().version() != version || !queue.isUnwanted(task, change)) {
+      if (now.production().current().version() != version
+          || !now.masks().equals(state.masks())
+          || !queue.isUnwanted(task, change)) {
         throw new Stopped(Failure.CANCELLED);
       }
       KeptMerge kept = Keeping.keep(draft, change, seed);

@@ -18,6 +18,7 @@ import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.HistoryScript;
+import io.anabranch.catalog.state.Masks;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.catalog.state.Task;
@@ -27,6 +28,7 @@ import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.HistoryRequests.Cargo;
@@ -70,7 +72,22 @@ public final class HistoryCourier {
   }
 
   public static Set<String> tablesOf(CatalogState state, Branch branch, Set<String> named) {
-    return ToolTable.namesIn(state.schema(branch.id()), Sets.union(named, state.namedHistories()));
+    Set<String> tables =
+        ToolTable.namesIn(state.schema(branch.id()), Sets.union(named, state.namedHistories()));
+    tables.removeIf(table -> isMasked(state, branch, table));
+    return tables;
+  }
+
+  /** A history is compared with production's real rows, by its name, and is written over them. */
+  public static boolean isMasked(CatalogState state, Branch branch, String name) {
+    Masks masks = state.masks();
+    if (!masks.areInUse()) {
+      return false;
+    }
+    TableId id = state.schema(branch.id()).table(name).id();
+    return state.production().current().tables().stream()
+        .filter(table -> table.id().equals(id) || table.name().equals(name))
+        .anyMatch(table -> !masks.hiddenIn(table).isEmpty());
   }
 
   static ToolRows read(Shards shards, DatabaseId database, Set<String> tables) {

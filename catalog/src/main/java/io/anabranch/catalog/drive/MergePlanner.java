@@ -10,12 +10,17 @@ import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.HistoryScript;
+import io.anabranch.catalog.state.Masks;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.merge.MergeResult;
+import io.anabranch.model.change.OnRead;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.TableWork;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.BranchRequests;
@@ -88,7 +93,9 @@ public final class MergePlanner {
     ImportGuard.requireMergeable(state, branch, diff, HistoryScript.NONE);
     CounterRoom.require(leader, diff.forProduction());
     Map<TableId, TableCost> costs = costsOf(Keeping.foreseen(state, branch, diff.forProduction()));
-    List<Sizes> sizes = measure(leader, costs);
+    // Until it is applied, the estimate must not tell how real values make the rows grow.
+    boolean applied = state.latestMerge(branch.id()).filter(Merge::isUnderWay).isPresent();
+    List<Sizes> sizes = measure(leader, costs, applied ? Masks.NONE : state.masks());
     requireRoom(leader, sizes, costs, room);
     return new Extent(costs, sizes);
   }
@@ -115,7 +122,7 @@ public final class MergePlanner {
   /** Throws {@link Stopped} unless production's disks have room to build a change. */
   static void requireDisk(Leader leader, SchemaChange change) {
     Map<TableId, TableCost> costs = costsOf(Keeping.stored(leader.term().state(), change));
-    requireRoom(leader, measure(leader, costs), costs, 1);
+    requireRoom(leader, measure(leader, costs, Masks.NONE), costs, 1);
   }
 
   private static Map<TableId, TableCost> costsOf(SchemaChange stored) {
@@ -128,11 +135,17 @@ public final class MergePlanner {
     return costs;
   }
 
-  private static List<Sizes> measure(Leader leader, Map<TableId, TableCost> costs) {
+  private static List<Sizes> measure(Leader leader, Map<TableId, TableCost> costs, Masks masks) {
     Map<TableId, RowMapping> copies = new LinkedHashMap<>();
     costs.forEach((table, cost) -> {
       if (cost.work() == TableWork.COPY) {
-        copies.put(table, cost.change().rows());
+        Map<ColumnId, Expr> standIns = masks.standIns(cost.change().before());
+        copies.put(
+            table,
+            cost.change()
+                .rows()
+                .map(
+                    value -> OnRead.isComputed(value) ? Exprs.substitute(value, standIns) : value));
       }
     });
     return costs.isEmpty()

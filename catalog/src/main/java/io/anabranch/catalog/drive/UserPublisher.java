@@ -4,13 +4,17 @@ import io.anabranch.api.Role;
 import io.anabranch.base.Wire;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.User;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.control.ScramVerifier;
 import io.anabranch.protocol.control.SqlUsers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Leaves each cluster's SQL users with its shards, where gateways read them. */
 public final class UserPublisher {
@@ -42,7 +46,7 @@ public final class UserPublisher {
         forBranches(leader));
   }
 
-  static UserPublisher forBranches(Leader leader) {
+  public static UserPublisher forBranches(Leader leader) {
     return new UserPublisher(
         leader,
         leader.branches(),
@@ -111,6 +115,18 @@ public final class UserPublisher {
             .toList();
     return new ShardRequests.Notice(
         state.usersVersion(),
-        Wire.encode(SqlUsers.class, new SqlUsers(state.usersVersion(), users)));
+        Wire.encode(SqlUsers.class, new SqlUsers(state.usersVersion(), users, restriction(state))));
+  }
+
+  private SqlUsers.@Nullable Restriction restriction(CatalogState state) {
+    Set<DatabaseId> branches = state.restrictedBranches();
+    return branches.isEmpty() || !shards.equals(leader.branches())
+        ? null
+        : new SqlUsers.Restriction(
+            branches,
+            state.users().values().stream()
+                .filter(User::mayReadProduction)
+                .map(User::name)
+                .collect(Collectors.toSet()));
   }
 }

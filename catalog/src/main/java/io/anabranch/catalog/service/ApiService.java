@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -101,6 +102,10 @@ public final class ApiService {
           ADMINISTRATORS,
           (caller, _, request) -> imports.announce(caller, request));
       addAccounts(routes, new Accounts(leader));
+      var masks = new MaskCommands(leader, nodes);
+      routes.add(Endpoint.MASKS, ANYONE, (_, _, _) -> masks.list());
+      routes.add(
+          Endpoint.MASK_SET, ADMINISTRATORS, (caller, _, request) -> masks.set(caller, request));
       var sessions = new SessionCommands(term, nodes);
       routes.add(Endpoint.SESSIONS, ANYONE, (caller, _, _) -> sessions.list(caller));
       routes.add(
@@ -139,7 +144,7 @@ public final class ApiService {
     public ApiCall.Answer answer(ApiCall call) {
       term.confirm();
       return run(
-          term.state(),
+          term::state,
           call,
           caller -> {
             if (!call.method().equals(Endpoint.Method.GET.name())) {
@@ -170,7 +175,8 @@ public final class ApiService {
   /** Answers the questions about health, which matter most when there is no leader. */
   public Optional<ApiCall.Answer> answerAlone(CatalogState local, ApiCall call) {
     return leaderless.serves(call)
-        ? Optional.of(run(local, call.withRoom(true), caller -> leaderless.answer(caller, call)))
+        ? Optional.of(
+            run(() -> local, call.withRoom(true), caller -> leaderless.answer(caller, call)))
         : Optional.empty();
   }
 
@@ -258,13 +264,13 @@ public final class ApiService {
     routes.add(Endpoint.AUDIT, ADMINISTRATORS, (_, _, _) -> accounts.audit());
   }
 
-  private ApiCall.Answer run(CatalogState state, ApiCall call, Function<Caller, Object> answer) {
+  private ApiCall.Answer run(
+      Supplier<CatalogState> state, ApiCall call, Function<Caller, Object> answer) {
     UnaryOperator<Object> shown = Redaction::of;
     try {
-      Caller caller = authenticate(state, call);
-      if (caller.user().may(Role.DEVELOPER) || caller.user().mayReadProduction()) {
-        shown = UnaryOperator.identity();
-      }
+      Caller caller = authenticate(state.get(), call);
+      // A mask may be set while a call waits.
+      shown = value -> Redaction.forUser(caller.user(), state.get(), value);
       return write(call, shown.apply(answer.apply(caller)));
     } catch (RoomWanted wanted) {
       return wanted.answer();

@@ -47,12 +47,16 @@ final class BranchCommands {
       throw new ApiException(
           Kind.BAD_REQUEST, "a branch expires after 1 second to " + MAX_EXPIRY.toDays() + " days");
     }
+    if (request.unmasked()) {
+      MaskCommands.requireUpgraded();
+      Guards.requireRealValues(caller);
+    }
     Instant at = request.at() == null ? null : Guards.time(request.at());
     return submit(
         caller,
         "branch.create",
         name,
-        at == null ? "" : "at " + at,
+        ((request.unmasked() ? "unmasked " : "") + (at == null ? "" : "at " + at)).strip(),
         draft -> {
           if (at != null && at.isAfter(draft.now().plusMillis(1))) {
             throw Guards.refused(
@@ -94,6 +98,8 @@ final class BranchCommands {
                   null,
                   null,
                   at == null ? null : new Act(caller.name(), draft.now()),
+                  null,
+                  request.unmasked() ? true : null,
                   null);
           draft.put(branch);
           draft.put(
@@ -243,7 +249,7 @@ final class BranchCommands {
     return view(term.state(), caller.taskId());
   }
 
-  private Operation view(CatalogState state, String id) {
+  Operation view(CatalogState state, String id) {
     Receipt receipt = state.receipts().get(id);
     Long mergeId = receipt == null || receipt.subject() == 0 ? null : receipt.subject();
     Task task = state.tasks().get(id);

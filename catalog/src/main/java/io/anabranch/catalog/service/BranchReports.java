@@ -107,7 +107,8 @@ final class BranchReports {
         latest.filter(merge -> MergeReports.conflicts(state, merge)).isPresent(),
         branch.isLocked(),
         isBuilding(reports),
-        branch.definition().isEdited());
+        branch.definition().isEdited(),
+        branch.isUnmasked());
   }
 
   private static boolean isBuilding(List<BranchReport> reports) {
@@ -149,6 +150,9 @@ final class BranchReports {
     }
     if (branch.isForgotten()) {
       return Refusals.forgottenBranch(branch);
+    }
+    if (branch.exposure() != null) {
+      return "no developer can connect until it has taken a new mask; if that has failed, an administrator must run mask set again";
     }
     if (isLost(branch, shards)) {
       return Refusals.lostBranch(branch.name());

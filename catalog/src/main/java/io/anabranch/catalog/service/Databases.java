@@ -25,8 +25,8 @@ final class Databases {
     boolean production = name.equals(CatalogState.PRODUCTION_NAME);
     Routes.requireRole(
         caller, production ? Set.of(Role.APPLICATION, Role.READER) : Set.of(Role.DEVELOPER));
-    if (!production) {
-      Guards.branch(state, name);
+    if (!production && Guards.branch(state, name).isUnmasked()) {
+      Guards.requireRealValues(caller);
     }
     SqlAddress gateway =
         nodes.sqlAddress(

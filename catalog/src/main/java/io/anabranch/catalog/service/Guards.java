@@ -91,6 +91,13 @@ final class Guards {
     }
   }
 
+  static void requireRealValues(Caller caller) {
+    if (!caller.user().mayReadProduction()) {
+      throw new ApiException(
+          Kind.FORBIDDEN, "an unmasked branch is only for users who may read production");
+    }
+  }
+
   static void requireNoRestore(CatalogState state) {
     if (state.backups().restoring().isPresent()) {
       throw refused("the cluster is being restored from a backup");

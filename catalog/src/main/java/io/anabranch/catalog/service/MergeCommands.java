@@ -8,6 +8,7 @@ import io.anabranch.api.Role;
 import io.anabranch.api.Waiver;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Approvals;
+import io.anabranch.catalog.drive.HistoryCourier;
 import io.anabranch.catalog.drive.ImportGuard;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
@@ -160,6 +161,10 @@ final class MergeCommands {
               .orElseThrow(() ->
                   new ApiException(
                       Kind.NOT_FOUND, "branch " + branch.name() + " has no table " + name));
+      if (HistoryCourier.isMasked(state, branch, name)) {
+        throw Guards.refused(
+            "table " + name + " has masked columns, so no merge can carry its rows as a history");
+      }
       if (TablePurpose.of(table) == TablePurpose.DATA) {
         tables.add(name);
       }

@@ -159,6 +159,10 @@ public final class Nodes {
         request);
   }
 
+  <R> SequencedMap<NodeId, Optional<R>> askBranchGateways(Request<R> request) {
+    return askEach(ofKind(NodeKind.BRANCH_GATEWAY), request);
+  }
+
   private <R> SequencedMap<NodeId, Optional<R>> askEach(List<Member> asked, Request<R> request) {
     List<Optional<R>> answers = ask(asked, request);
     var byNode = new LinkedHashMap<NodeId, Optional<R>>();

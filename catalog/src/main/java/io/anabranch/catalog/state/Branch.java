@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param forgotten true if its shards have a later schema, which an older copy of the catalog lacks
  * @param locked who locked it, while it is locked
  * @param past the time of the earlier moment that it was created at, until it is resumed
+ * @param unmasked true if it shows real values, to those who may read production
+ * @param exposure set while it has shown what a new mask hides, and has not taken that mask
  */
 public record Branch(
     DatabaseId id,
@@ -34,7 +36,9 @@ public record Branch(
     @Nullable Rebased rebased,
     @Nullable Boolean forgotten,
     @Nullable Act locked,
-    @Nullable Instant past) {
+    @Nullable Instant past,
+    @Nullable Boolean unmasked,
+    @Nullable Long exposure) {
   /** A rebase that production's rewrite of some tables brought about. */
   public record Rebased(Instant time, List<String> tables) {}
 
@@ -182,7 +186,9 @@ public record Branch(
         rebased,
         forgotten,
         locked,
-        next == Phase.LIVE ? null : past);
+        next == Phase.LIVE ? null : past,
+        unmasked,
+        exposure);
   }
 
   public Branch with(Definition next) {
@@ -198,7 +204,9 @@ public record Branch(
         rebased,
         forgotten,
         locked,
-        past);
+        past,
+        unmasked,
+        exposure);
   }
 
   public Duration age() {
@@ -218,7 +226,9 @@ public record Branch(
         rebased,
         forgotten,
         locked,
-        past);
+        past,
+        unmasked,
+        exposure);
   }
 
   public Branch with(Rebased latest) {
@@ -234,7 +244,9 @@ public record Branch(
         latest,
         forgotten,
         locked,
-        past);
+        past,
+        unmasked,
+        exposure);
   }
 
   public boolean isForgotten() {
@@ -254,7 +266,9 @@ public record Branch(
         rebased,
         true,
         locked,
-        past);
+        past,
+        unmasked,
+        exposure);
   }
 
   public boolean isLocked() {
@@ -274,7 +288,9 @@ public record Branch(
         rebased,
         forgotten,
         next,
-        past);
+        past,
+        unmasked,
+        exposure);
   }
 
   public Branch withPast(Instant time) {
@@ -290,6 +306,30 @@ public record Branch(
         rebased,
         forgotten,
         locked,
-        time);
+        time,
+        unmasked,
+        exposure);
+  }
+
+  public boolean isUnmasked() {
+    return unmasked != null;
+  }
+
+  public Branch withExposure(@Nullable Long order) {
+    return new Branch(
+        id,
+        name,
+        created,
+        expires,
+        phase,
+        definition,
+        rowsPerSecond,
+        countedAge,
+        rebased,
+        forgotten,
+        locked,
+        past,
+        unmasked,
+        order);
   }
 }

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param usersVersion the order of the last change to the users
  * @param loss the last time that it gave up changes which all shards had lost, if it has
  * @param histories null in the state file of a release whose orders were plain counts
+ * @param maskPolicy null until the first mask is set
  */
 public record CatalogState(
     long lastNumber,
@@ -50,7 +51,8 @@ public record CatalogState(
     @Nullable Loss loss,
     @Nullable Machines loggedMachines,
     @Nullable BackupState backupState,
-    @Nullable Histories histories) {
+    @Nullable Histories histories,
+    @Nullable MaskPolicy maskPolicy) {
   /** The catalog's last number then, and the version of the schema that it took. */
   public record Loss(long lastNumber, long schemaVersion) {}
 
@@ -79,7 +81,8 @@ public record CatalogState(
           null,
           null,
           null,
-          Histories.NONE);
+          Histories.NONE,
+          null);
 
   @Override
   public Histories histories() {
@@ -99,6 +102,25 @@ public record CatalogState(
   /** Returns whether a merge, or its revert, may be among the changes that were given up. */
   public boolean mayBeLost(long mergeId) {
     return loss != null && mergeId <= loss.lastNumber();
+  }
+
+  public Masks masks() {
+    return new Masks(maskPolicy, maskPolicy == null ? Set.of() : namedHistories());
+  }
+
+  public boolean isMasked(DatabaseId branch) {
+    return maskPolicy != null && !branch(branch).isUnmasked();
+  }
+
+  /** Returns the branches that may show real values, to which no mere developer may connect. */
+  public Set<DatabaseId> restrictedBranches() {
+    return branches.values().stream()
+        .filter(branch ->
+            branch.isUnmasked()
+                || branch.exposure() != null
+                || (branch.isForgotten() && maskPolicy != null))
+        .map(Branch::id)
+        .collect(Collectors.toSet());
   }
 
   public Machines machines() {

@@ -4,11 +4,13 @@ import com.google.common.base.Ascii;
 import io.anabranch.api.AuditLog;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.control.HistoryId;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** The edits of one atomic update, and the state as they leave it. */
@@ -74,8 +76,16 @@ public final class Draft {
     add(new Edit.PutTask(task));
   }
 
+  /** Each new switch of a branch gets the masks here, so no planner can leave them out. */
   public void put(Task task, Switch change) {
-    add(new Edit.PutSwitch(change, task.id()));
+    CatalogState state = state();
+    SwitchPlan.Anchor anchor = change.plan().anchor();
+    boolean isNew = state.findSwitch(task).filter(known -> known.id() == change.id()).isEmpty();
+    Switch stored =
+        anchor != null && isNew && state.isMasked(change.database())
+            ? change.with(state.masks().over(state.production().at(anchor.productionVersion())))
+            : change;
+    add(new Edit.PutSwitch(stored, task.id()));
   }
 
   public void end(Task.Result result) {
@@ -161,9 +171,13 @@ public final class Draft {
   }
 
   public void add(Edit edit) {
+    boolean mayRestrict = edit instanceof Edit.PutBranch || edit instanceof Edit.PutMasks;
+    Set<DatabaseId> restricted = mayRestrict ? state().restrictedBranches() : Set.of();
     edits.add(edit);
     replay.apply(edit);
-    if (edit instanceof Edit.PutUser || edit instanceof Edit.RemoveUser) {
+    if (edit instanceof Edit.PutUser
+        || edit instanceof Edit.RemoveUser
+        || (mayRestrict && !restricted.equals(state().restrictedBranches()))) {
       add(new Edit.RenumberUsers(nextOrder()));
     }
   }

@@ -117,6 +117,10 @@ public sealed interface Edit {
   @WireTag(0x5c41e2)
   record PutSilences(Map<NodeId, Duration> silences) implements Edit {}
 
+  /** Replaces the masks. From version 7. */
+  @WireTag(0x3a5c10)
+  record PutMasks(MaskPolicy policy) implements Edit {}
+
   /** Adds to the audit log. */
   @WireTag(0x29a7f4)
   record Audit(AuditLog.Entry entry) implements Edit {}

@@ -43,6 +43,7 @@ final class Replay {
   private SequencedMap<String, Receipt> receipts;
   private SequencedMap<String, Integer> attempts;
   private @Nullable BackupState backups;
+  private @Nullable MaskPolicy masks;
   private long usersVersion;
   private CatalogState.@Nullable Loss loss;
   private @Nullable Machines machines;
@@ -62,6 +63,7 @@ final class Replay {
     receipts = from.receipts();
     attempts = from.attempts();
     backups = from.backupState();
+    masks = from.maskPolicy();
     usersVersion = from.usersVersion();
     loss = from.loss();
     machines = from.loggedMachines();
@@ -88,7 +90,8 @@ final class Replay {
         loss,
         machines,
         backups,
-        histories);
+        histories,
+        masks);
   }
 
   void apply(Edit edit) {
@@ -96,8 +99,11 @@ final class Replay {
       case Edit.Count(long number) -> lastNumber = number;
       case Edit.BeginHistory(HistoryId id) ->
           histories = histories.then(new Histories.Span(lastNumber + 1, id));
-      case Edit.ChangeProduction(SchemaChange change) ->
-          production = trimmed(production.then(change, state().machines().versions()));
+      case Edit.ChangeProduction(SchemaChange change) -> {
+        masks = state().masks().after(change);
+        production = trimmed(production.then(change, state().machines().versions()));
+      }
+      case Edit.PutMasks(MaskPolicy policy) -> masks = policy;
       case Edit.ReplaceProduction(Schema schema) -> {
         production = ProductionHistory.startingAt(schema, null);
         loss = new CatalogState.Loss(lastNumber, schema.version());
@@ -149,6 +155,7 @@ final class Replay {
     production = ProductionHistory.startingAt(schema, records.ages());
     merges = records.merges();
     windows = records.windows();
+    masks = records.masks();
     audit = records.audit();
     loss = records.loss() == null ? loss : records.loss();
     var all = new LinkedHashMap<>(users);

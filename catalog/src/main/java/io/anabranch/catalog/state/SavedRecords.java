@@ -18,7 +18,8 @@ public record SavedRecords(
     SequencedMap<Long, AuditLog.Entry> audit,
     ProductionHistory.@Nullable Ages ages,
     CatalogState.@Nullable Loss loss,
-    @Nullable Long schemaHeapBytes) {
+    @Nullable Long schemaHeapBytes,
+    @Nullable MaskPolicy masks) {
   /** Leaves out the merges that have not ended. */
   public SavedRecords settled() {
     return new SavedRecords(
@@ -28,6 +29,7 @@ public record SavedRecords(
         audit,
         ages,
         loss,
-        schemaHeapBytes);
+        schemaHeapBytes,
+        masks);
   }
 }

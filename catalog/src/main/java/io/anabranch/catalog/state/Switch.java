@@ -2,6 +2,7 @@ package io.anabranch.catalog.state;
 
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.WireTag;
+import io.anabranch.model.change.Masking;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.HistoryRequests;
 import io.anabranch.protocol.SwitchPlan;
@@ -72,6 +73,21 @@ public record Switch(
         rider,
         pinnings,
         seeds);
+  }
+
+  Switch with(Masking masks) {
+    return new Switch(
+        id,
+        database,
+        plan.with(masks),
+        notices,
+        openAttempt,
+        attempts,
+        longestBlockMicros,
+        failure,
+        rider,
+        pinnings,
+        seeding);
   }
 
   public boolean differsByShard() {

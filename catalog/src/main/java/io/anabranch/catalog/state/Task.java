@@ -56,6 +56,14 @@ public record Task(
   @WireTag(0xd342ce)
   public record Reset(@Nullable List<String> tables) implements SwitchCommand {}
 
+  /**
+   * Gives the branch the present masks. From version 7.
+   *
+   * @param exposure the branch's, if that has to end. It must then have no own rows.
+   */
+  @WireTag(0x3a5c11)
+  public record Remask(@Nullable Long exposure) implements SwitchCommand {}
+
   /** Removes the branch. */
   @WireTag(0xc5ccb0)
   public record Drop() implements Command {}

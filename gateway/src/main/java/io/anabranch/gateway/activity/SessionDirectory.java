@@ -9,6 +9,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.protocol.control.SessionRequests;
 import io.anabranch.protocol.control.SessionRequests.Greet;
 import io.anabranch.protocol.control.SessionRequests.ListSessions;
 import io.anabranch.protocol.control.SessionRequests.Owner;
@@ -83,6 +84,12 @@ public final class SessionDirectory implements AutoCloseable {
           greetedAtNanos.put(caller.id(), scheduler.nanos());
           return CompletableFuture.completedFuture(Done.DONE);
         });
+  }
+
+  public synchronized void answerUserChecks(Function<SessionRequests.CheckUsers, Long> check) {
+    serve(
+        SessionRequests.CheckUsers.class,
+        (_, request) -> scheduler.spawn("sql-users-check", () -> check.apply(request)));
   }
 
   private <R, Q extends Request<R>> void serve(Class<Q> type, Transport.Handler<Q, R> handler) {

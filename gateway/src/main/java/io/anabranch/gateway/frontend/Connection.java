@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +157,16 @@ final class Connection {
     }
   }
 
+  void dismissIfDropped(Predicate<DatabaseId> isDropped) {
+    Login current = login;
+    if (current != null && isDropped.test(current.session().databaseId())) {
+      dismiss(
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN,
+              "terminating connection because its branch has been dropped"));
+    }
+  }
+
   void dismissUnlessAmong(Knowledge source, SqlUsers users) {
     Login current = login;
     if (current != null
@@ -169,6 +180,14 @@ final class Connection {
           new SqlException(
               SqlState.ADMIN_SHUTDOWN,
               "terminating connection because its credentials were revoked"));
+    } else if (current != null
+        && users.bars(current.session().user(), current.session().databaseId())) {
+      dismiss(
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN,
+              "terminating connection because its branch has shown values that this user may no longer read",
+              null,
+              "Connect again."));
     }
   }
 
@@ -296,12 +315,17 @@ final class Connection {
             startup.database(),
             startup.settings(),
             output);
-    if (listener.logins != null && session.databaseId().equals(DatabaseId.PRODUCTION)) {
+
+    var proved = new Login(session, verifier, knowledge);
+    login = proved;
+    // Asked after that, so that a new restriction either shows here or finds this login.
+    boolean showsRealValues =
+        session.databaseId().equals(DatabaseId.PRODUCTION)
+            || isRestricted(session, knowledge.users().refresh());
+    if (listener.logins != null && showsRealValues) {
       listener.logins.note(
           session.user(), session.databaseName(), socket.client().getAddress().getHostAddress());
     }
-    var proved = new Login(session, verifier, knowledge);
-    login = proved;
     listener.sessions.add(
         id,
         new ListedSession(
@@ -310,6 +334,20 @@ final class Connection {
     output.begin('S').string("session_authorization").string(startup.user()).end();
     output.begin('K').int32(id).int32(secret).end();
     return proved;
+  }
+
+  /**
+   * Returns whether its branch is only for those who may read production, and throws for others.
+   */
+  private static boolean isRestricted(Session session, SqlUsers users) {
+    if (users.bars(session.user(), session.databaseId())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for database \"" + session.databaseName() + "\"",
+          "The branch is unmasked, or has yet to take a new mask.",
+          "Only users who may read production can connect to it.");
+    }
+    return users.restricts(session.databaseId());
   }
 
   private void converse(Session session, StatementCache statements) {

@@ -97,6 +97,10 @@ public final class Listener implements AutoCloseable {
   }
 
   public void start() {
+    sessions.answerUserChecks(check -> {
+      connections.values().forEach(connection -> connection.dismissIfDropped(check::isDropped));
+      return checkUsers(knowledge()).version();
+    });
     server.startAccepting();
     background("sql-users", this::watchUsers);
     background("sql-logins", this::reportLogins);
@@ -204,8 +208,7 @@ public final class Listener implements AutoCloseable {
     while (server.isOpen()) {
       try {
         Knowledge present = knowledge();
-        SqlUsers current = present.users().refresh();
-        connections.values().forEach(connection -> connection.dismissUnlessAmong(present, current));
+        SqlUsers current = checkUsers(present);
         var _ =
             newestUsers.settle(
                 current.version(), present.services().schemaChanges()::usersVersion, this::apart);
@@ -227,6 +230,12 @@ public final class Listener implements AutoCloseable {
       }
       scheduler.sleep(LOGIN_REPORT_GAP);
     }
+  }
+
+  private SqlUsers checkUsers(Knowledge present) {
+    SqlUsers current = present.users().refresh();
+    connections.values().forEach(connection -> connection.dismissUnlessAmong(present, current));
+    return current;
   }
 
   /** A name is looked up only at login, when a dropped branch may just have returned with it. */

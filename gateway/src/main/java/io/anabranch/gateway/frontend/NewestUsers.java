@@ -59,7 +59,8 @@ final class NewestUsers {
     } else if (posted.version() < seen.version()) {
       return new SqlUsers(
           posted.version(),
-          posted.users().stream().filter(user -> seen.hashes().contains(hash(user))).toList());
+          posted.users().stream().filter(user -> seen.hashes().contains(hash(user))).toList(),
+          posted.restriction());
     }
     return posted;
   }

@@ -5,6 +5,7 @@ import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.MaskCalls;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Casts;
@@ -69,6 +70,8 @@ public final class Conversions {
       case Expr.Cast cast ->
           cast.operand().type().kind() != Type.Kind.JSONB && neverNull(cast.operand(), source);
       case Expr.ExactCast cast -> neverNull(cast.operand(), source);
+      case Expr.Call call ->
+          MaskCalls.nullOnlyWith(call).filter(column -> neverNull(column, source)).isPresent();
       default -> false;
     };
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.MaskCalls;
 import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
@@ -26,6 +27,7 @@ public final class Fallibility {
           "char_length",
           "nullif",
           "anabranch_identical",
+          MaskCalls.FUNCTION,
           "gen_random_uuid",
           "random");
 

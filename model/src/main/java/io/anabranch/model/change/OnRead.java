@@ -2,6 +2,7 @@ package io.anabranch.model.change;
 
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.MaskCalls;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.type.Type;
 import java.util.List;
@@ -46,9 +47,13 @@ public final class OnRead {
 
   private OnRead() {}
 
-  /** Returns whether a row keeps its key, and is quickly computed within the limit on its size. */
+  /**
+   * Returns whether a row keeps its key, and is quickly computed within the limit on its size.
+   * Masks count for nothing, so that they never cost a copy.
+   */
   public static boolean suits(RowMapping mapping) {
-    List<Expr> computed = mapping.values().stream().filter(OnRead::isComputed).toList();
+    List<Expr> computed =
+        mapping.values().stream().map(MaskCalls::without).filter(OnRead::isComputed).toList();
     // A narrowing only looks at a value, however many columns a merge has widened.
     List<Expr> steps =
         computed.stream()

@@ -34,11 +34,15 @@ final class Functions {
     ArrayFunctions.defineIn(library);
     RevertFunctions.defineIn(library);
     CatalogCasts.defineIn(library);
+    MaskCalls.defineIn(library);
     return library.build();
   }
 
+  /** Returns those that SQL can call. */
   static Collection<Signature> all() {
-    return BY_NAME.values();
+    return BY_NAME.values().stream()
+        .filter(each -> !each.name().equals(MaskCalls.FUNCTION))
+        .toList();
   }
 
   static boolean exists(String name) {

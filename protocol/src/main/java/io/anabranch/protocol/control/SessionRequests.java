@@ -7,6 +7,7 @@ import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.TransactionId;
 import java.util.List;
+import java.util.Set;
 
 /** What the gateways of one cluster ask each other, and the catalog asks them. */
 public final class SessionRequests {
@@ -24,6 +25,18 @@ public final class SessionRequests {
 
   /** Has a gateway look where a counter was set, before it gives another value of its blocks. */
   public record CounterSet(DatabaseId database, long counterId) implements Request<Done> {}
+
+  /**
+   * Has a gateway read the users now, and end the sessions that they bar, and those of dropped
+   * branches. Gives the users' version. From version 7.
+   *
+   * @param branches all that exist, of those whose ids are below {@code order}
+   */
+  public record CheckUsers(Set<DatabaseId> branches, long order) implements Request<Long> {
+    public boolean isDropped(DatabaseId branch) {
+      return branch.value() < order && !branches.contains(branch);
+    }
+  }
 
   /** Lists a gateway's sessions. */
   public record ListSessions(Viewer viewer) implements Request<SessionList> {}

@@ -1,8 +1,11 @@
 package io.anabranch.protocol.control;
 
 import io.anabranch.net.Request;
+import io.anabranch.protocol.DatabaseId;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +14,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version rises with each change
  */
-public record SqlUsers(long version, List<SqlUser> users) {
+public record SqlUsers(long version, List<SqlUser> users, @Nullable Restriction restriction) {
+  public SqlUsers(long version, List<SqlUser> users) {
+    this(version, users, null);
+  }
+
+  /**
+   * The branches that show real values, and the only users who may connect to them. From version 7.
+   */
+  public record Restriction(Set<DatabaseId> branches, Set<String> users) {}
+
+  public boolean restricts(DatabaseId database) {
+    return restriction != null && restriction.branches().contains(database);
+  }
+
+  public boolean bars(String user, DatabaseId database) {
+    return restricts(database) && !Objects.requireNonNull(restriction).users().contains(user);
+  }
+
   /**
    * A user whose roles allow SQL on this cluster.
    *

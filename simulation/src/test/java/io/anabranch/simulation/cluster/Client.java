@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,9 +36,23 @@ public final class Client {
   private final World world;
   private final Cluster cluster;
   private final Scheduler director;
+  private final String token;
+  private final Consumer<String> watcher;
   private int requests;
 
   public Client(World world, Cluster cluster, Scheduler director) {
+    this(world, cluster, director, Cluster.adminToken(), _ -> {});
+  }
+
+  /** Returns a client that calls the API as another user, and shows each answer to a watcher. */
+  Client as(String otherToken, Consumer<String> answers) {
+    return new Client(world, cluster, director, otherToken, answers);
+  }
+
+  private Client(
+      World world, Cluster cluster, Scheduler director, String token, Consumer<String> watcher) {
+    this.token = token;
+    this.watcher = watcher;
     this.world = world;
     this.cluster = cluster;
     this.director = director;
@@ -144,7 +159,7 @@ public final class Client {
         new ApiCall(
             endpoint.method().name(),
             Endpoint.PREFIX + endpoint.path().replace("{name}", name),
-            Cluster.adminToken(),
+            token,
             "request" + ++requests,
             0,
             Json.write(request));
@@ -154,6 +169,7 @@ public final class Client {
               .api()
               .flatMap(api -> inside(api.process(), () -> Optional.of(api.catalog().answer(call))));
       world.trace(() -> call + " gave " + answer.map(ApiCall.Answer::body));
+      answer.map(ApiCall.Answer::body).ifPresent(watcher);
       if (answer.isPresent() && answer.get().status() != Problem.Kind.UNAVAILABLE.status()) {
         R value = read(endpoint, answer.get());
         if (isFinal.test(value)) {

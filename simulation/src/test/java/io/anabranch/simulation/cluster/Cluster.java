@@ -296,6 +296,9 @@ public final class Cluster implements AutoCloseable {
     Router router =
         Router.witnessing(transport, process, branches ? known.branch() : known.production());
     var client = new ClusterClient(router, process);
+    var sessions = new SessionDirectory(transport, process, List.of());
+    // Clients come in past the login, so there is no session to end.
+    sessions.answerUserChecks(_ -> client.noticeVersion());
     gateways.put(
         machine.id,
         new Gateway(
@@ -307,7 +310,7 @@ public final class Cluster implements AutoCloseable {
                 new Databases(client, branches),
                 new SchemaChanges(transport, process, topology.catalog()),
                 new Counters(client, process, new CounterNews(transport)),
-                new SessionDirectory(transport, process, List.of()),
+                sessions,
                 new MemoryBudget(64 << 20),
                 new WriteLatency(process),
                 new StatementStatistics(process, null),
