@@ -22,6 +22,8 @@ One task of 10 ms also ended the [lending of the loop](cost-of-a-write.md#who-ru
 | Cold only once waits fill a share of the time | A disk of 10 ms would then hold every request now and then |
 | **That, for a disk that has answered one of its last eight reads within 0.5 ms** | Chosen. The others of the eight have probably waited for a processor. One read of 20 ms still makes the store cold at once |
 
+At first a read counted for at most 0.5 ms of that share. A disk that is quick only now and then could so have filled the loop, and the rest now counts too.
+
 Loops may now borrow two thirds of a thread's time in place of one, and only what a task takes beyond 10 ms counts as a stall.
 
 ## Measured

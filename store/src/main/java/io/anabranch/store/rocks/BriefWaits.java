@@ -18,6 +18,9 @@ final class BriefWaits {
   /** A loop may wait for one part in so many of its time. Beyond that, reads must overlap. */
   private static final int PARTS = 3;
 
+  /** What a read takes beyond a quick one counts less, since that is often not the disk's. */
+  private static final int PARTS_OF_THE_REST = 2;
+
   private static final long BURST_NANOS = Duration.ofMillis(100).toNanos();
 
   private int slowInARow = READS_REMEMBERED;
@@ -34,7 +37,8 @@ final class BriefWaits {
     if (slowInARow == READS_REMEMBERED || tookNanos >= LONGEST_NANOS || owed > BURST_NANOS) {
       return false;
     }
-    repaidAtNanos = nowNanos + owed + PARTS * Math.min(tookNanos, QUICK_NANOS);
+    long quick = Math.min(tookNanos, QUICK_NANOS);
+    repaidAtNanos = nowNanos + owed + PARTS * quick + PARTS_OF_THE_REST * (tookNanos - quick);
     return true;
   }
 }

@@ -59,8 +59,8 @@ class DiskReadsTest {
   @Test
   void aQuickDiskIsWaitedForAlsoWhileTheProcessorIsBusy() {
     for (int i = 0; i < 1_000; i++) {
-      read(3, MILLI / 4, MILLI);
-      read(1, 5 * MILLI, MILLI);
+      read(3, MILLI / 4, 2 * MILLI);
+      read(1, 5 * MILLI, 2 * MILLI);
       assertThat(reads.isCold()).isFalse();
     }
     assertThat(waits).isEqualTo(4_000);
@@ -78,6 +78,15 @@ class DiskReadsTest {
   void aQuickDiskThatTurnsSlowIsSoonLeftToOtherThreads() {
     read(1_000, MILLI / 4, MILLI);
     read(8, 5 * MILLI, MILLI);
+    assertThat(reads.isCold()).isTrue();
+  }
+
+  @Test
+  void aDiskThatIsQuickOnlyNowAndThenDoesNotFillTheLoop() {
+    for (int i = 0; i < 20; i++) {
+      read(1, MILLI / 4, MILLI);
+      read(1, 10 * MILLI, MILLI);
+    }
     assertThat(reads.isCold()).isTrue();
   }
 
