@@ -3,7 +3,7 @@
 ## The problem
 
 [At full size](full-size-after-the-first-changes.md) a seed [from two lenders](two-lenders.md) was whole 5 to 7 s after its last byte. RocksDB merged the two bottom files that overlapped, 128 MB entry by entry on one thread.
-And a table could not be mixed at all if a file with unnumbered entries lay on others. A load of rising keys leaves such files: with nothing below them, entries lose their numbers at any level, and a later compaction joins them with updates that span the table.
+And a table could not be mixed at all if a file with unnumbered entries lay on others. A load of rising keys leaves such files: with nothing below them, entries lose their numbers in upper levels too, and a later compaction joins them with updates that span the table.
 
 Both have one cause. RocksDB's iterator takes an entry with sequence number zero for its key's last, so no key may have two. The mix let the lenders' files overlap, and then mended the overlap where it could.
 
@@ -29,3 +29,13 @@ What a top says of a key is that key's latest value or nothing, so it agrees wit
 A cut writes anew only the block that holds the seam. It unpacks the others only to count their entries, since a compaction fails unless it reads as many as the file's properties say. The filter is copied whole.
 
 A file is now of use as soon as it is here. It used to need every newer file that overlapped it, also beyond the seam.
+
+## Tests
+
+`TwoLendersTest` now also makes files without numbers in levels 0, 4 and 5. It failed on each of three planted bugs: a count of entries that is one too high, cuts in the bottom level alone, and unnumbered files in a top.
+The last went unnoticed at first. Entries of level 0 lose their numbers only in a family that has no other level, which the test had never made.
+
+## What is left
+
+Two lenders still send 8 to 16% more than one: a second top, the far side of each file that is cut, and the files under way when they meet.
+The last part, about 100 MB, could be saved by not starting a file that the other lender is about to cover. But then a quick lender would wait for a slow one. That was not built.

@@ -40,3 +40,15 @@ One run of `scripts/first-copy --links 5 5 --warm-up 5 --then alter settle verif
 - Both were whole 20 s after the leader. Everything was settled 39 s after it, and `branch verify` found every row equal.
 
 What this gains at full size, with three shards on a machine of two cores, is not known. The leader now sends two copies there, behind its builds.
+
+## Beside 0.5.0
+
+Three runs mixed real nodes of both releases, on data that 0.5.0 had loaded: one shard of 3 million rows, under writes and over TLS. The first lender was killed in the middle of the table.
+
+| Production | The branch leader | Its followers |
+| --- | --- | --- |
+| 0.5.0 | new | one of each |
+| two new, one 0.5.0 | 0.5.0 | new |
+| new | 0.5.0 | 0.5.0 |
+
+Each time both followers took the leader's snapshot. `branch verify` found every row equal, also once a follower led. Nothing failed. No test repeats this.

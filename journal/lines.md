@@ -9,3 +9,25 @@ each record of 16 KB went through Netty's pipeline and allocator, each frame was
 
 A file of over 4 MB comes on a connection of its own, which one thread reads, decrypts into one buffer, checks and writes. The lender sees an ordinary caller, so no message is new.
 [The worker did that](copies.md) for large snapshots, with the JDK's TLS. That way is deleted: seeds and snapshots of every priority now come on lines in the node, and pay the budget for each piece.
+
+Our first guess had been to warm that code up. A line runs so little Java that it needs no warm-up.
+
+## The first answer
+
+At full size a small table first answered after 9.1 s. The logs and samples split that roughly so, each step waiting for the slowest of 48 shards:
+
+| Seconds | For what |
+| --- | --- |
+| 2.6 | The checkpoint: 0.9 in the median |
+| 1.3 | Copying and adopting the head |
+| 2.8 | The cut, the feed's way to it, and opening the branch: about eight rounds to cold machines that the copy fills |
+| 0.8 | The branch gateway's first login |
+| 1.5 | The query, on cold shards |
+
+- **Most of a checkpoint was its export, and not its flush:** 0.69 s against 0.10 in one trace. That solves [an old riddle](two-slow-first-branches.md#the-small-table). RocksDB's import opens each table with its whole index and filter, so the time grew with the shard, and they went through the lender's cache.
+  The export now links the files and writes its manifest itself. Release 0.5.0 reads it.
+- **A branch node on a machine of its own rehearses a first branch** when it starts, with 400 rounds of fed writes. From the seed's start to the branch's took 0.67 s in one trace without that, and 0.34 in one with it.
+- **A branch gateway runs each kind of statement once** before it listens.
+- **A seed of over 1 GB asks for its second lender at once.** It used to learn its pace for a second first.
+
+The catalog now logs the steps of a branch's start.

@@ -21,6 +21,8 @@ Only the last was built. The figures of the others are arithmetic.
 
 ## Why whole files fit together
 
+The seam has since been [cut](cutting-the-seam.md), and only each lender's newest files are still stacked.
+
 Call a file *usable* if it has come, and so has every newer file of its lender that overlaps it. For any key, a lender's usable files then hold its newest versions or none. If one lender has no unusable file at a key, it has that key's true value, or truly none.
 So the topmost version is true in any stack that keeps each lender's order, and so is the one with the highest sequence number, though the two replicas number apart. A compaction merges neighbours in the stack, which keeps both facts.
 
