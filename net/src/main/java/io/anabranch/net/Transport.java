@@ -93,6 +93,11 @@ public interface Transport {
     send(to, group, message);
   }
 
+  /** Returns what this node's machine has sent, as of a moment ago. */
+  default Packets packets() {
+    return Packets.NONE;
+  }
+
   /** Returns nothing if the network has no sockets. */
   default Optional<Line.Opener> linesTo(NodeId to) {
     return Optional.empty();

@@ -55,6 +55,11 @@ final class DelayProbe {
       reads = 0;
     }
     if (sampling) {
+      if (replica.leads()) {
+        delays.sentAsLeader(replica.transport.packets());
+      } else {
+        delays.forgetLosses();
+      }
       delays.tick();
     } else if (quietSeconds == 0 && !replica.roster.peers().isEmpty()) {
       sampling = true;

@@ -3,6 +3,7 @@ package io.anabranch.raft;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Longs;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.Packets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,7 +12,7 @@ import java.util.Queue;
 
 /**
  * What a replica's machine would add to the slower writes, if it led: the longest of the waits for
- * a processor, a sync of the log, a very slow read, and a round trip to a majority. A sum would
+ * a processor, a sync of the log, a very slow read, a round trip to a majority, and the packets that its link loses. A sum would
  * count a pause up to three times. Leaders and followers sample alike, so their measures compare.
  * The queue of a leader's own work is left out, since it follows the lead.
  */
@@ -41,6 +42,18 @@ final class Delays {
 
   /** Only a leader has many reads, so the wait for a sound disk would count against any. */
   private static final long SLOW_READ_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** A lost packet holds its connection for up to so long. */
+  private static final long RESEND_NANOS = Duration.ofMillis(200).toNanos();
+
+  /**
+   * That counts in full once one packet in so many is lost. At a twentieth of that, about one write
+   * in a hundred meets a loss, and the lead begins to move.
+   */
+  private static final int PACKETS_FOR_EACH_LOSS = 20;
+
+  private static final int LOSS_MEMORY_TICKS = 2 * Ticks.SECOND;
+  private static final int IGNORED_LOSSES = 4;
 
   private record Stall(long atTick, long nanos) {}
 
@@ -81,6 +94,8 @@ final class Delays {
   private final Samples reads = new Samples(12, 5);
   private final Map<NodeId, Samples> roundTrips = new HashMap<>();
   private final Queue<Stall> stalls = EvictingQueue.create(STALLS_THAT_COUNT);
+  private final Queue<Packets> packets = EvictingQueue.create(LOSS_MEMORY_TICKS);
+  private long lossNanos;
   private long ticks;
   private volatile int measuredMicros;
   private volatile int majorityMicros;
@@ -128,6 +143,22 @@ final class Delays {
     samples.sampledAtTick = ticks;
   }
 
+  /**
+   * Takes a leader's count at each tick. A follower sends nearly all its packets to its leader, so
+   * its losses would not say whose link is bad.
+   */
+  void sentAsLeader(Packets now) {
+    packets.add(now);
+    long sent = now.sent() - packets.element().sent();
+    long lost = now.lost() - packets.element().lost() - IGNORED_LOSSES;
+    lossNanos = sent > 0 && lost > 0 ? RESEND_NANOS * Math.min(PACKETS_FOR_EACH_LOSS * lost, sent) / sent : 0;
+  }
+
+  void forgetLosses() {
+    packets.clear();
+    lossNanos = 0;
+  }
+
   /** Takes in the samples since the last tick. */
   void tick() {
     ticks++;
@@ -145,6 +176,7 @@ final class Delays {
             syncs.high(),
             reads.high(),
             roundTrip,
+            lossNanos,
             repeatedStall());
     measuredMicros = (int) Math.min(worst / 1000, MOST_MICROS);
     peakMicros = Math.max(measuredMicros, (int) (peakMicros * PEAK_DECAY));
@@ -198,6 +230,7 @@ final class Delays {
     syncs.clear();
     reads.clear();
     roundTrips.clear();
+    forgetLosses();
     measuredMicros = 0;
     peakMicros = 0;
     rememberedUntilTick = Math.min(rememberedUntilTick, ticks);

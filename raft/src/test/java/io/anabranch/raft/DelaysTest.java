@@ -3,6 +3,9 @@ package io.anabranch.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.net.NodeId;
+import io.anabranch.net.Packets;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DelaysTest {
@@ -11,6 +14,24 @@ class DelaysTest {
   private static final long MILLISECOND = 1_000_000;
 
   private final Delays delays = new Delays(1);
+
+  @Test
+  void threePercentOfLostPacketsMakeALeaderSlowAndAFewDoNot() {
+    List<Integer> millis = new ArrayList<>();
+    long sent = 0;
+    long lost = 0;
+    for (int lostInATick : new int[] {0, 3, 0}) {
+      lost += 4;
+      for (int tick = 0; tick < 2 * Ticks.SECOND; tick++) {
+        sent += 100;
+        lost += lostInATick;
+        delays.sentAsLeader(new Packets(sent, lost));
+        delays.tick();
+      }
+      millis.add(delays.leaderMicros() / 1000);
+    }
+    assertThat(millis).containsExactly(0, 115, 0);
+  }
 
   @Test
   void takesTheWorstOfProcessorDiskAndTheNearestMajority() {

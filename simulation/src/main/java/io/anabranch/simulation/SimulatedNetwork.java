@@ -7,6 +7,7 @@ import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
+import io.anabranch.net.Packets;
 import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
 import io.anabranch.net.ServingTransport;
@@ -31,6 +32,8 @@ public final class SimulatedNetwork {
   private static final Duration FASTEST = Duration.ofNanos(20_000);
   private static final Duration SLOWEST = Duration.ofMillis(3);
 
+  private static final Duration SLOWEST_RESEND = Duration.ofMillis(30);
+
   private record Link(NodeId from, NodeId to, Lane lane) {}
 
   /** A cut either loses what crosses it, or delivers it all when it heals, as TCP would. */
@@ -51,6 +54,7 @@ public final class SimulatedNetwork {
   private final Map<Link, Long> busyUntil = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<NodeId, Long> portBlockedUntil = new HashMap<>();
+  private final Map<NodeId, Double> resendChances = new HashMap<>();
   private double lossChance;
   private double resetChance = 0.8;
   private Lateness lateness = (_, _, _) -> Duration.ZERO;
@@ -102,6 +106,11 @@ public final class SimulatedNetwork {
     lossChance = chance;
   }
 
+  /** Loses some of what a node sends, and sends it again as TCP does on a busy connection. */
+  public void resendWithChance(NodeId from, double chance) {
+    resendChances.put(from, chance);
+  }
+
   /** For runs in which processes end, and no machine loses power. */
   public void alwaysResetConnections() {
     resetChance = 1;
@@ -116,6 +125,12 @@ public final class SimulatedNetwork {
       return;
     }
     long leaves = world.nanos();
+    from.sent++;
+    Double resendChance = resendChances.get(from.self());
+    if (resendChance != null && world.chance(resendChance)) {
+      from.lost++;
+      leaves += world.between(SLOWEST, SLOWEST_RESEND).toNanos();
+    }
     for (Cut cut : cuts) {
       if (cut.fromTo().test(from.self(), to.self())) {
         if (cut.loses()) {
@@ -140,10 +155,17 @@ public final class SimulatedNetwork {
 
   private final class Endpoint extends ServingTransport {
     final SimulatedProcess process;
+    long sent;
+    long lost;
 
     Endpoint(SimulatedProcess process, Peer peer) {
       super(peer);
       this.process = process;
+    }
+
+    @Override
+    public Packets packets() {
+      return new Packets(sent, lost);
     }
 
     @Override

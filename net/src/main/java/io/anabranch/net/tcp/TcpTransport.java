@@ -1,5 +1,9 @@
 package io.anabranch.net.tcp;
 
+import com.google.common.base.Suppliers;
+import io.anabranch.net.Packets;
+import java.nio.file.Path;
+import java.util.function.Supplier;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Scheduler;
@@ -51,6 +55,9 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private final Endpoint endpoint;
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
+  private final Supplier<Packets> packets =
+      Suppliers.memoizeWithExpiration(
+          () -> KernelCounts.read(Path.of("/proc/net/netstat")), Duration.ofMillis(200));
 
   public TcpTransport(
       Credentials credentials, AddressBook addresses, Topology topology, Scheduler scheduler) {
@@ -138,6 +145,11 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   @Override
   public Map<NodeId, Integer> generations() {
     return endpoint.addresses().generations();
+  }
+
+  @Override
+  public Packets packets() {
+    return packets.get();
   }
 
   /** Returns whether this node has been refused, because another machine has its place. */

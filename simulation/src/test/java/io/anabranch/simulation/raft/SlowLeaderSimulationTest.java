@@ -152,6 +152,23 @@ class SlowLeaderSimulationTest {
   }
 
   @Test
+  void aLeaderIsReplacedForItsOwnLostPacketsButNotForAFollowers() {
+    Group.run(
+        3,
+        group -> {
+          Member lossy = group.calmLeader();
+          Member follower = group.world.pick(group.others(lossy));
+          group.network.resendWithChance(follower.id, 0.03);
+          changesAtMost(group, 0, PROMISE);
+          group.network.resendWithChance(follower.id, 0);
+          group.network.resendWithChance(lossy.id, 0.1);
+          group.director.sleep(PROMISE.multipliedBy(2));
+          group.world.check(group.others(lossy).stream().anyMatch(Member::leads), "it is replaced");
+          changesAtMost(group, 0, WATCH);
+        });
+  }
+
+  @Test
   void aSlowFollowerIsPassedOver() {
     Group.run(
         3,
