@@ -103,6 +103,10 @@ final class Applier<R> {
     return machine.readDelayNanos();
   }
 
+  long lineNanos() {
+    return machine.lineNanos();
+  }
+
   boolean blocked() {
     return blockedTicks >= Ticks.BLOCKED;
   }

@@ -29,8 +29,11 @@ final class Handover {
   private boolean suspectsLoad;
   private int warnings;
   private boolean invited;
+
+  /** A slow leader's last writes are answered sooner by its successor, when they are sent again. */
+  private boolean leavesUnapplied;
+
   private int ticksLeft;
-  private int backlogTicksLeft;
 
   Handover(
       Replica replica, Leadership leadership, List<Pipeline> pipelines, PlacementPolicy policy) {
@@ -69,15 +72,14 @@ final class Handover {
         replica.scheduler.nanos(),
         replica.log.last().index(),
         replica.applier::reached,
+        replica.applier.lineNanos(),
         replica.delays.readsSlowly());
     policy.prefer(replica.config.preferredLeader());
     View view = view();
     Reason reason = policy.tick(view).orElse(null);
     pipelines.forEach(peer -> peer.outranked(policy.outranked(peer.describe(), view)));
     if (successor != null) {
-      if (waitsForOwnBacklog()) {
-        backlogTicksLeft--;
-      } else if (--ticksLeft == 0) {
+      if (--ticksLeft == 0) {
         successor = null;
         policy.failed();
         leadership.releaseHeldBack();
@@ -92,20 +94,12 @@ final class Handover {
     advance();
   }
 
-  /**
-   * A slow leader may have more work queued than a handover has time for. Writes wait behind that
-   * queue in any case, and only the handover can end it.
-   */
-  private boolean waitsForOwnBacklog() {
-    return backlogTicksLeft > 0 && !invited && !replica.applier.reached(replica.commitIndex());
-  }
-
   void advance() {
     long last = replica.log.last().index();
     if (successor != null
         && !invited
         && successor.match() == last
-        && (replica.applier.reached(last) || policy.troubled())) {
+        && (replica.applier.reached(last) || leavesUnapplied || policy.troubled())) {
       invited = true;
       Failpoints.reach("raft.handing-over");
       replica.send(
@@ -149,7 +143,7 @@ final class Handover {
       replica.applier.leaving(true);
       invited = false;
       ticksLeft = Ticks.HANDOVER + (reason == Reason.REQUEST ? ticksForItsDisk(successor) : 0);
-      backlogTicksLeft = reason == Reason.SLOWNESS ? Ticks.BACKLOG_OF_A_SLOW_LEADER : 0;
+      leavesUnapplied = reason == Reason.SLOWNESS;
       // Brings its commit index up to date, so that it has little to apply once elected.
       leadership.ship();
       successor.heartbeat();

@@ -11,6 +11,9 @@ final class Harm {
   private static final long LONG_WAIT_NANOS = Duration.ofMillis(90).toNanos();
   private static final int WEIGHT_OF_A_QUEUE = 4;
 
+  /** Requests that pile up for so long come faster than they are served. */
+  private static final long LONG_LINE_NANOS = Duration.ofMillis(40).toNanos();
+
   /** One pause, however long, is not yet a slow leader. */
   private static final int MOST_TICKS = Ticks.SLOW_STEADY / 2;
 
@@ -25,7 +28,7 @@ final class Harm {
     timedNanos = nowNanos;
   }
 
-  void tick(long nowNanos, long lastIndex, LongPredicate applied, boolean readsSlowly) {
+  void tick(long nowNanos, long lastIndex, LongPredicate applied, long lineNanos, boolean readsSlowly) {
     if (applied.test(timedIndex)) {
       // A queue lasts until an entry has got through within a tick.
       queued &= timedNanos != tickNanos;
@@ -36,13 +39,9 @@ final class Harm {
     }
     long gap = nowNanos - tickNanos;
     long passed = Math.max(1, gap / Ticks.LENGTH.toNanos());
-    ticks =
-        (int)
-            Math.min(
-                MOST_TICKS,
-                queued || readsSlowly || gap > LONG_WAIT_NANOS
-                    ? WEIGHT_OF_A_QUEUE * passed
-                    : passed);
+    long weighted = queued || gap > LONG_WAIT_NANOS ? WEIGHT_OF_A_QUEUE * passed : passed;
+    boolean pilesUp = readsSlowly || lineNanos > LONG_LINE_NANOS;
+    ticks = pilesUp ? MOST_TICKS : (int) Math.min(MOST_TICKS, weighted);
     tickNanos = nowNanos;
   }
 

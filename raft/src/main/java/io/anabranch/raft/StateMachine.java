@@ -67,6 +67,11 @@ public interface StateMachine<R> {
     return 0;
   }
 
+  /** Returns for how long the oldest new request has been in line. Any thread, and often. */
+  default long lineNanos() {
+    return 0;
+  }
+
   /** This replica leads, and has applied every command that earlier leaders committed. */
   void startLeading(long term);
 

@@ -42,9 +42,6 @@ final class Ticks {
   /** How much longer one that was asked for may wait for a successor with a slow disk. */
   static final int HANDOVER_TO_A_SLOW_DISK = 2 * SECOND;
 
-  /** How much longer a leader that leaves for its slowness may take to apply what it committed. */
-  static final int BACKLOG_OF_A_SLOW_LEADER = 5 * SECOND;
-
   /** The wait after a first failed handover that was not urgent. It doubles with each failure. */
   static final int AFTER_FAILED_HANDOVER = SECOND / 2;
 

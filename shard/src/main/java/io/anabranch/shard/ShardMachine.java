@@ -117,6 +117,12 @@ final class ShardMachine implements StateMachine<Long> {
   }
 
   @Override
+  public long lineNanos() {
+    Leader leader = replica.leader();
+    return leader == null ? 0 : leader.term().intake().lineNanos();
+  }
+
+  @Override
   public List<Long> apply(List<Command> commands) {
     if (!replica.loaded()) {
       return List.of();

@@ -31,10 +31,12 @@ public final class Intake {
   private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
   private static final Counter REFUSED = Metrics.counter("anabranch.shard.refused");
 
+  private record Newcomer(Runnable task, long sinceNanos) {}
+
   private final ShardTerm term;
   private final AtomicInteger backlog = new AtomicInteger();
   private final AtomicInteger queued = new AtomicInteger();
-  private final Queue<Runnable> newcomers = new ConcurrentLinkedQueue<>();
+  private final Queue<Newcomer> newcomers = new ConcurrentLinkedQueue<>();
   private final AtomicInteger inLine = new AtomicInteger();
   private final AtomicInteger begun = new AtomicInteger();
   private final AtomicLong done = new AtomicLong();
@@ -75,7 +77,7 @@ public final class Intake {
           task.run();
         };
     if (queued.incrementAndGet() > NEWCOMERS_A_TURN && (stake == Stake.NONE || resent)) {
-      newcomers.add(counted);
+      newcomers.add(new Newcomer(counted, term.nanos()));
       if (inLine.getAndIncrement() == 0) {
         term.shard().loop().execute(this::letSomeIn);
       }
@@ -88,11 +90,17 @@ public final class Intake {
   private void letSomeIn() {
     int count = Math.min(inLine.get(), NEWCOMERS_A_TURN);
     for (int i = 0; i < count; i++) {
-      newcomers.remove().run();
+      newcomers.remove().task().run();
     }
     if (inLine.addAndGet(-count) > 0) {
       term.shard().loop().execute(this::letSomeIn);
     }
+  }
+
+  /** Returns for how long the first in the line of new work has waited. */
+  public long lineNanos() {
+    Newcomer first = newcomers.peek();
+    return first == null ? 0 : term.nanos() - first.sinceNanos();
   }
 
   /** Hears that a swap has just held a write. */
