@@ -93,6 +93,14 @@ public interface Transport {
     send(to, group, message);
   }
 
+  /**
+   * Returns whether a node's process has ended: it has no connection open to this one, and its
+   * machine turned the last try on a lane away. Asking makes the next try, if there is need.
+   */
+  default boolean isDown(NodeId node, Lane lane) {
+    return false;
+  }
+
   /** Returns what this node's machine has sent, as of a moment ago. */
   default Packets packets() {
     return Packets.NONE;

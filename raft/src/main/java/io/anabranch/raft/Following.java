@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.raft.RaftMessage.Accepted;
 import io.anabranch.raft.RaftMessage.Append;
@@ -59,6 +60,10 @@ final class Following {
 
   void tick() {
     silentTicks++;
+    if (silentTicks < Ticks.ALIVE && replica.transport.isDown(leader, Lane.REPLICATION)) {
+      silentTicks = Ticks.ALIVE;
+      replica.voter.leaderIsDown();
+    }
     boolean due =
         ++ticksSincePortCheck >= Ticks.HEARTBEAT
             || Ticks.isBeat(replica.config.self(), replica.scheduler.nanos());

@@ -38,6 +38,14 @@ final class Voter {
     }
   }
 
+  /**
+   * Skips the wait that tells a lost leader from a paused one. A tick is left, in which the other
+   * followers find out too, and stop defending it.
+   */
+  void leaderIsDown() {
+    electionTicks = Math.max(electionTicks, patience - 2);
+  }
+
   void count(NodeId peer, Vote vote) {
     if (election != null) {
       election.count(peer, vote);

@@ -7,6 +7,8 @@ import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import io.anabranch.net.Packets;
 import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
@@ -155,12 +157,24 @@ public final class SimulatedNetwork {
 
   private final class Endpoint extends ServingTransport {
     final SimulatedProcess process;
+    final Supplier<Boolean> resetsConnections = Suppliers.memoize(() -> world.chance(resetChance));
     long sent;
     long lost;
 
     Endpoint(SimulatedProcess process, Peer peer) {
       super(peer);
       this.process = process;
+    }
+
+    @Override
+    public boolean isDown(NodeId node, Lane lane) {
+      Endpoint target = endpoints.get(node);
+      return target != null
+          && !target.process.alive()
+          && target.resetsConnections.get()
+          && !isCut(self(), node)
+          && !isCut(node, self())
+          && !isPortBlocked(node);
     }
 
     @Override

@@ -29,6 +29,10 @@ final class Callers {
     return Set.copyOf(peers.values());
   }
 
+  synchronized boolean has(NodeId caller) {
+    return peers.containsKey(caller);
+  }
+
   synchronized void remove(NodeId caller, Channel channel) {
     channels.remove(caller, channel);
     if (!channels.containsKey(caller)) {

@@ -119,8 +119,23 @@ final class Link {
     });
   }
 
+  /** Returns whether the last try to connect found nothing listening, and begins another. */
+  boolean isTurnedAway() {
+    boolean last = turnedAway;
+    try {
+      thread.execute(this::connectIfClosed);
+    } catch (RejectedExecutionException _) {
+      // This node is stopping.
+    }
+    return last;
+  }
+
   private void reconnect() {
     reconnectScheduled = false;
+    connectIfClosed();
+  }
+
+  private void connectIfClosed() {
     if (channel == null && !connecting) {
       connect();
     }

@@ -205,6 +205,11 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   }
 
   @Override
+  public boolean isDown(NodeId node, Lane lane) {
+    return !endpoint.callers().has(node) && link(node, lane).isTurnedAway();
+  }
+
+  @Override
   public Set<NodeId> knownNodes() {
     return endpoint.addresses().nodes();
   }

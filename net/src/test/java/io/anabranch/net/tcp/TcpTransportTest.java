@@ -231,9 +231,10 @@ class TcpTransportTest {
         call(running);
         assertThat(server.knownNodes()).contains(deaf);
         assertThat(isDown.getAsBoolean()).as("a node that still calls").isFalse();
+        assertThat(server.isDown(deaf, SMALL.lane())).isFalse();
       }
       long deadline = System.nanoTime() + PATIENCE.toNanos();
-      while (!isDown.getAsBoolean()) {
+      while (!server.isDown(deaf, Lane.REPLICATION) || !isDown.getAsBoolean()) {
         assertThat(System.nanoTime()).as("the time until it is found down").isLessThan(deadline);
         scheduler.sleep(Duration.ofMillis(5));
       }

@@ -44,6 +44,21 @@ class PlacementSimulationTest {
   }
 
   @Test
+  void aLeaderWhoseProcessHasEndedIsReplacedBeforeAnElectionWouldBeDue() {
+    Group.run(
+        3,
+        group -> {
+          group.network.alwaysResetConnections();
+          Member killed = group.calmLeader();
+          killed.retired = true;
+          killed.process.crash();
+          group.director.sleep(Duration.ofMillis(290));
+          group.world.check(
+              group.others(killed).stream().anyMatch(Member::leads), "another leads");
+        });
+  }
+
+  @Test
   void followersWithoutACopyOutwaitAPauseOfTheirLeaderButNotItsLoss() {
     Group.run(
         3,
