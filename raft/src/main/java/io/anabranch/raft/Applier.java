@@ -103,8 +103,8 @@ final class Applier<R> {
     return machine.readDelayNanos();
   }
 
-  long lineNanos() {
-    return machine.lineNanos();
+  StateMachine.Backlog backlog() {
+    return machine.backlog();
   }
 
   boolean blocked() {

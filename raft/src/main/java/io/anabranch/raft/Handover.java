@@ -72,7 +72,7 @@ final class Handover {
         replica.scheduler.nanos(),
         replica.log.last().index(),
         replica.applier::reached,
-        replica.applier.lineNanos(),
+        replica.applier.backlog(),
         replica.delays.readsSlowly());
     policy.prefer(replica.config.preferredLeader());
     View view = view();
@@ -170,7 +170,8 @@ final class Handover {
             replica.snapshots.lending(),
             replica.health.onlyBuilds(),
             replica.scheduler.budget().hasWorkToShed(),
-            harm.ticks()),
+            harm.ticks(),
+            harm.pilesUp()),
         pipelines.stream().filter(Pipeline::flowing).map(Pipeline::describe).toList());
   }
 }

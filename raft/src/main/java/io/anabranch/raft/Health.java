@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.NodeId;
 import io.anabranch.raft.RaftMessage.Condition;
 import io.anabranch.raft.RaftMessage.Fitness;
@@ -19,6 +20,8 @@ final class Health {
 
   /** A leader whose disk falls so far behind its followers hands over, which bounds its memory. */
   private static final long MAX_UNSYNCED_BYTES = RaftGroup.MAX_COMMAND_BYTES + (64L << 20);
+
+  private static final int PRESENT_DELAYS_VERSION = 7;
 
   private final Replica replica;
   private final RaftLog log;
@@ -79,12 +82,15 @@ final class Health {
   }
 
   Condition condition() {
+    Delays delays = replica.delays;
+    boolean remembers = !replica.leads() && delays.followerMicros() > delays.peakMicros();
     return new Condition(
         fitness(),
         isCold(),
         machine.unfinishedWork(),
-        replica.leads() ? replica.delays.leaderMicros() : replica.delays.followerMicros(),
-        replica.scheduler.budget().isStarved());
+        replica.leads() ? delays.leaderMicros() : delays.followerMicros(),
+        replica.scheduler.budget().isStarved(),
+        remembers && VersionGate.allows(PRESENT_DELAYS_VERSION) ? delays.peakMicros() : null);
   }
 
   Fitness fitness() {

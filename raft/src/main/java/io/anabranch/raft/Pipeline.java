@@ -40,7 +40,7 @@ final class Pipeline {
   private long answeredSerial;
   private long rewoundAtSerial;
   private long applied;
-  private Condition condition = new Condition(Fitness.NEEDS_SNAPSHOT, false, 0, 0, false);
+  private Condition condition = new Condition(Fitness.NEEDS_SNAPSHOT, false, 0, 0, false, null);
   private Membership.Stamp membership = Membership.Stamp.FOUNDING;
   private boolean recovered;
   private boolean outranked;

@@ -71,6 +71,7 @@ final class PlacementPolicy {
    * @param onlyBuilds see {@link StateMachine#onlyBuilds}
    * @param canShedWork its node has background work, which rests once writes queue up
    * @param harm for how many ticks of slowness this one counts; see {@link Harm}
+   * @param pilesUp see {@link Harm#pilesUp}
    */
   record Leader(
       Condition condition,
@@ -82,7 +83,8 @@ final class PlacementPolicy {
       boolean lending,
       boolean onlyBuilds,
       boolean canShedWork,
-      int harm) {}
+      int harm,
+      boolean pilesUp) {}
 
   /** A follower that is alive and taking entries, as it last described itself. */
   record Follower(NodeId id, Condition condition, long match, long applied) {}
@@ -245,7 +247,12 @@ final class PlacementPolicy {
 
   private void judgeLoad(View view) {
     if (inheritedDelayMicros > 0) {
-      quickTicks = hasQuickerPeer(view.leader().condition(), view) ? 0 : quickTicks + 1;
+      Leader leader = view.leader();
+      boolean slow =
+          view.followers().stream()
+              .anyMatch(peer ->
+                  isSound(leader, peer) && isSlower(leader.condition(), peer.condition().present()));
+      quickTicks = slow ? 0 : quickTicks + 1;
       if (quickTicks >= Ticks.QUICK_STEADY || ++ticks >= Ticks.OVERLOAD_PATIENCE) {
         inheritedDelayMicros = 0;
       }
@@ -285,9 +292,10 @@ final class PlacementPolicy {
       case CANNOT_WORK -> troubledTicks >= patience(own, other) && doesBetter(leader, peer);
       case BAD_DISK ->
           own.fitness() != Fitness.READY && applies(own.fitness()) && isSound(leader, peer);
+      // A follower may have led slowly in a bad spell of its host, which is worth a try to find out.
       case SLOWNESS ->
           isSound(leader, peer)
-              && isQuicker(other, own)
+              && isQuicker(leader.pilesUp() ? other.present() : other, own)
               && (isSick(own) || !leader.canShedWork())
               && Delays.clearlyWorse(own.delayMicros(), inheritedDelayMicros);
       case UNFINISHED_WORK -> !leader.onlyBuilds() && isAhead(leader, peer) && suits(other, own);

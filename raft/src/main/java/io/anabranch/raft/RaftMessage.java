@@ -56,9 +56,15 @@ sealed interface RaftMessage extends Message {
    * @param unfinishedWork see {@link StateMachine#unfinishedWork}
    * @param delayMicros see {@link Delays}
    * @param starved its machine has no room for one more leader
+   * @param presentMicros its delay as a follower, if the other is one that it has led with
    */
   record Condition(
-      Fitness fitness, boolean cold, int unfinishedWork, int delayMicros, boolean starved) {}
+      Fitness fitness, boolean cold, int unfinishedWork, int delayMicros, boolean starved, @Nullable Integer presentMicros) {
+    /** Leaves out how it has led. */
+    Condition present() {
+      return presentMicros == null ? this : new Condition(fitness, cold, unfinishedWork, presentMicros, starved, null);
+    }
+  }
 
   /** The rounds of an election. */
   enum Round {

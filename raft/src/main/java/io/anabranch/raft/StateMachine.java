@@ -67,9 +67,18 @@ public interface StateMachine<R> {
     return 0;
   }
 
-  /** Returns for how long the oldest new request has been in line. Any thread, and often. */
-  default long lineNanos() {
-    return 0;
+  /**
+   * What waits for a leader's loop, its log or a majority.
+   *
+   * @param entered how many waits have begun in its term
+   */
+  record Backlog(long entered, int waiting) {
+    public static final Backlog NONE = new Backlog(0, 0);
+  }
+
+  /** Any thread, and often. */
+  default Backlog backlog() {
+    return Backlog.NONE;
   }
 
   /** This replica leads, and has applied every command that earlier leaders committed. */

@@ -30,10 +30,11 @@ class PlacementPolicyTest {
     boolean canShedWork;
     int work;
     int delayMillis = 2;
+    int ledWithMillis;
     long applied = INDEX;
 
     Condition condition() {
-      return new Condition(fitness, cold, work, 1000 * delayMillis, starved);
+      return new Condition(fitness, cold, work, 1000 * Math.max(delayMillis, ledWithMillis), starved, ledWithMillis > delayMillis ? 1000 * delayMillis : null);
     }
 
     Follower as(NodeId id, long match) {
@@ -43,6 +44,7 @@ class PlacementPolicyTest {
 
   private boolean serving = true;
   private boolean onlyBuilds;
+  private boolean pilesUp;
   private long commit = INDEX;
   private int commitsPerTick;
   private final State leader = new State();
@@ -232,6 +234,26 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void onlyALeaderWhoseRequestsPileUpTriesOneThatHasLedSlowly() {
+    leader.delayMillis = 40;
+    preferred.ledWithMillis = 150;
+    other.ledWithMillis = 40;
+    assertThat(nextMove()).isEmpty();
+    pilesUp = true;
+    assertThat(nextMove()).hasValue(new Move(Reason.SLOWNESS, OTHER, Ticks.SLOW_STEADY));
+  }
+
+  @Test
+  void aPileThatFollowsTheLeadIsNotChased() {
+    policy = new PlacementPolicy(null, false, 40_000);
+    pilesUp = true;
+    leader.delayMillis = 40;
+    preferred.ledWithMillis = 40;
+    other.ledWithMillis = 40;
+    assertThat(nextMove()).isEmpty();
+  }
+
+  @Test
   void aFollowerThatHasNoSamplesIsNotQuick() {
     policy = new PlacementPolicy(null, false, 0);
     leader.delayMillis = 20;
@@ -409,7 +431,8 @@ class PlacementPolicyTest {
             false,
             onlyBuilds,
             leader.canShedWork,
-            1),
+            1,
+            pilesUp),
         List.of(preferred.as(PREFERRED, commit), other.as(OTHER, commit)));
   }
 }

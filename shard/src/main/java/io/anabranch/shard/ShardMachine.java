@@ -117,9 +117,9 @@ final class ShardMachine implements StateMachine<Long> {
   }
 
   @Override
-  public long lineNanos() {
+  public Backlog backlog() {
     Leader leader = replica.leader();
-    return leader == null ? 0 : leader.term().intake().lineNanos();
+    return leader == null ? Backlog.NONE : leader.term().intake().backlog();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import io.anabranch.raft.StateMachine.Backlog;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,12 +32,11 @@ public final class Intake {
   private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
   private static final Counter REFUSED = Metrics.counter("anabranch.shard.refused");
 
-  private record Newcomer(Runnable task, long sinceNanos) {}
-
   private final ShardTerm term;
+  private final AtomicLong entered = new AtomicLong();
   private final AtomicInteger backlog = new AtomicInteger();
   private final AtomicInteger queued = new AtomicInteger();
-  private final Queue<Newcomer> newcomers = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> newcomers = new ConcurrentLinkedQueue<>();
   private final AtomicInteger inLine = new AtomicInteger();
   private final AtomicInteger begun = new AtomicInteger();
   private final AtomicLong done = new AtomicLong();
@@ -77,7 +77,7 @@ public final class Intake {
           task.run();
         };
     if (queued.incrementAndGet() > NEWCOMERS_A_TURN && (stake == Stake.NONE || resent)) {
-      newcomers.add(new Newcomer(counted, term.nanos()));
+      newcomers.add(counted);
       if (inLine.getAndIncrement() == 0) {
         term.shard().loop().execute(this::letSomeIn);
       }
@@ -90,17 +90,15 @@ public final class Intake {
   private void letSomeIn() {
     int count = Math.min(inLine.get(), NEWCOMERS_A_TURN);
     for (int i = 0; i < count; i++) {
-      newcomers.remove().task().run();
+      newcomers.remove().run();
     }
     if (inLine.addAndGet(-count) > 0) {
       term.shard().loop().execute(this::letSomeIn);
     }
   }
 
-  /** Returns for how long the first in the line of new work has waited. */
-  public long lineNanos() {
-    Newcomer first = newcomers.peek();
-    return first == null ? 0 : term.nanos() - first.sinceNanos();
+  public Backlog backlog() {
+    return new Backlog(entered.get(), backlog.get());
   }
 
   /** Hears that a swap has just held a write. */
@@ -122,6 +120,7 @@ public final class Intake {
   }
 
   void waits() {
+    entered.incrementAndGet();
     if (backlog.incrementAndGet() > Saturation.LEAST_BACKLOG
         && watched.compareAndSet(false, true)) {
       begun.set(0);
