@@ -17,6 +17,7 @@ import io.anabranch.store.build.Workers;
 import io.anabranch.store.rocks.Checksums;
 import io.anabranch.store.rocks.DiskReads;
 import io.anabranch.store.rocks.Failures;
+import io.anabranch.store.rocks.RehearsedResidence;
 import io.anabranch.store.rocks.Residence;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.SimulatedResidence;
@@ -150,6 +151,11 @@ public final class Storage implements AutoCloseable {
   /** Like {@link #simulated}, with stores whose memory holds only so many reads of their trees. */
   public static Storage simulatedCold(Scheduler scheduler, int reads) {
     return tiny(scheduler, true, Folders::freeBytes, () -> new SimulatedResidence(reads));
+  }
+
+  /** Like {@link #simulated}, with stores that also take the steps of one on a slow disk. */
+  public static Storage rehearsed(Scheduler scheduler) {
+    return tiny(scheduler, true, Folders::freeBytes, RehearsedResidence::new);
   }
 
   static Storage tiny(Scheduler scheduler, boolean repeatable, ToLongFunction<Path> freeBytes) {

@@ -8,6 +8,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.CutRequests;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.MomentMaker;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
@@ -40,6 +41,7 @@ final class LeaderRehearsal {
   private static final int WATCH_MILLIS = 1000;
   private static final int MOST_WATCHES = 20;
   private static final int CONTENDED_EVERY = 4;
+  static final int CROWDED_EVERY = 300;
 
   private final Stage stage;
   private final DatabaseClient database;
@@ -70,8 +72,14 @@ final class LeaderRehearsal {
     statements = new Statements(database);
   }
 
-  /** Does what a leader does all the time. */
+  /** Does what a leader does all the time, and now and then what it does as it takes over. */
   void round() {
+    if (rounds % CROWDED_EVERY == CROWDED_EVERY - 1) {
+      statements.crowd(stage.scheduler(), stage::handOver);
+      var moments = new MomentMaker(catalog, stage.scheduler());
+      moments.begin();
+      moments.takeSealed();
+    }
     statements.singleRows();
     statements.transfer(() -> {});
     if (rounds++ % CONTENDED_EVERY == 0) {

@@ -61,10 +61,10 @@ final class Stage implements java.io.Closeable {
 
   private final Path folder;
   private final SystemScheduler scheduler = new SystemScheduler();
-  private final Storage storage = Storage.simulated(scheduler);
+  private final Storage storage = Storage.rehearsed(scheduler);
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
   private final SequencedMap<NodeId, ShardServer> servers = new LinkedHashMap<>();
-  private final Router gateway = join(NodeKind.PRODUCTION_GATEWAY);
+  private final Router gateway = Router.witnessing(network.join(new NodeId("rehearsal-gateway"), NodeKind.PRODUCTION_GATEWAY), scheduler, SHARDS);
   private final Router peer = join(NodeKind.PRODUCTION_SHARD);
 
   Stage(Path folder) {

@@ -1,6 +1,8 @@
 package io.anabranch.node.warm;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.Done;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Typing;
@@ -32,6 +34,11 @@ final class Statements {
       """;
 
   private static final int SHARDS = 2;
+
+  /** A leader watches a backlog of so many. */
+  private static final int CROWD = 160;
+
+  private static final int CROWDED_ROWS = 40;
   private static final List<Type> PARAMETERS = List.of(Type.BIGINT);
 
   private final DatabaseClient database;
@@ -115,6 +122,30 @@ final class Statements {
     holder.commit();
     session.execute(select, byKey(1, other)).close();
     stage.scheduler().await(CompletableFuture.allOf(transfer, single));
+  }
+
+  /**
+   * Has many clients update and read a few rows at once, as those do that have waited for a new
+   * leader. Something else is done meanwhile.
+   */
+  void crowd(Scheduler scheduler, Runnable meanwhile) {
+    List<Bytes> rows = IntStream.range(0, CROWDED_ROWS).mapToObj(_ -> newRow(0)).toList();
+    session.execute(insert, Map.of(0, one.withRows(rows))).close();
+    var clients = new CompletableFuture<?>[CROWD];
+    Arrays.setAll(
+        clients,
+        client ->
+            scheduler.spawnVirtual(
+                "rehearsal",
+                () -> {
+                  ShardSession own = database.session();
+                  for (Plan plan : List.of(update, select, update)) {
+                    own.execute(plan, byKey(0, rows.get(client % CROWDED_ROWS))).close();
+                  }
+                  return Done.DONE;
+                }));
+    meanwhile.run();
+    scheduler.await(CompletableFuture.allOf(clients));
   }
 
   /** Writes a row, and rolls back. */

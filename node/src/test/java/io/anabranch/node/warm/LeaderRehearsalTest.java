@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SystemScheduler;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -47,6 +50,25 @@ class LeaderRehearsalTest {
             "build.verified",
             "switch.armed",
             "switch.swapped");
+  }
+
+  @Test
+  void itsRoundsFetchRowsAndGoThroughAHandover() throws IOException {
+    Counter fetches = Metrics.counter("anabranch.store.fetches");
+    try (var stage = new Stage(folder.resolve("stage"))) {
+      var rehearsal = new LeaderRehearsal(stage);
+      var registry = new SimpleMeterRegistry();
+      Metrics.addRegistry(registry);
+      try {
+        for (int round = 0; round < LeaderRehearsal.CROWDED_EVERY; round++) {
+          rehearsal.round();
+        }
+        assertThat(fetches.count()).isPositive();
+      } finally {
+        Metrics.removeRegistry(registry);
+      }
+    }
+    assertThat(reached).contains("raft.handing-over");
   }
 
   @Test
