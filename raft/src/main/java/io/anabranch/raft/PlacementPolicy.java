@@ -264,8 +264,7 @@ final class PlacementPolicy {
   }
 
   /**
-   * A move that ends a step's wait is worth a slower leader, short of a sick one. A follower may
-   * also report a delay that it led with minutes ago.
+   * A move that ends a step's wait is worth a slower leader, short of a sick one.
    */
   private boolean endsTheWait(View view, Follower peer) {
     return !isSick(peer.condition()) && onlyLeaderIsAwaited(view);
@@ -302,7 +301,7 @@ final class PlacementPolicy {
       case LATE_BUILD ->
           leader.onlyBuilds()
               && isAhead(leader, peer)
-              && (suits(other, own) || endsTheWait(view, peer));
+              && (suits(other.present(), own) || endsTheWait(view, peer));
       case BALANCE_OF_WORK ->
           needsWorkToServe
               && ticksLeftAsNew > 0

@@ -70,6 +70,7 @@ class PlacementPolicyTest {
     leader.work = 1;
     preferred.work = 1;
     other.work = 1;
+    other.ledWithMillis = 25;
     assertThat(nextMove()).isEmpty();
     other.work = 0;
     assertThat(nextMove()).hasValue(new Move(Reason.LATE_BUILD, OTHER, Ticks.LATE_BUILD_STEADY));
