@@ -47,6 +47,7 @@ final class Statements {
   private final RowCodec codec;
   private final Plan insert;
   private final Plan update;
+  private final Plan returning;
   private final Plan select;
   private final Plan delete;
   private final Arguments one;
@@ -63,10 +64,13 @@ final class Statements {
     Expr amount = column.reference();
     List<Expr> operands = List.of(amount, new Expr.Parameter(Type.BIGINT, 0));
     List<Expr> all = table.columns().stream().<Expr>map(Column::reference).toList();
-    var source = new Operation.Source(table.id(), null, false, Typing.operator(">=", operands));
+    Expr isPositive = Typing.operator(">=", operands);
+    Expr hasId = Typing.operator(">=", List.of(all.getFirst(), operands.getLast()));
+    var source = new Operation.Source(table.id(), null, false, new Expr.And(List.of(hasId, isPositive)));
     var raise = new Operation.Assignment(column.id(), Typing.operator("+", operands));
     insert = plan(schema, new Operation.Insert(table.id(), null, List.of()));
-    update = plan(schema, new Operation.Update(source, List.of(raise), all));
+    update = plan(schema, new Operation.Update(source, List.of(raise), List.of()));
+    returning = plan(schema, new Operation.Update(source, List.of(raise), all));
     select = plan(schema, new Operation.Select(source, all, List.of(), Operation.Locking.NONE));
     delete = plan(schema, new Operation.Delete(source, List.of()));
     one = insert.arguments(List.of(1L), Environment.DEFAULT);
@@ -76,7 +80,7 @@ final class Statements {
   void singleRows() {
     Bytes row = newRow(0);
     session.execute(insert, Map.of(0, one.withRows(List.of(row)))).close();
-    for (Plan plan : List.of(update, select, delete)) {
+    for (Plan plan : List.of(update, select, returning, delete)) {
       session.execute(plan, byKey(0, row)).close();
     }
   }

@@ -29,7 +29,7 @@ public final class WarmUp implements AutoCloseable {
   private static final int BUSY_ENTRIES = 50;
 
   /** A shard node's JVM optimizes a method after so many calls. */
-  private static final int FEWEST_ROUNDS = Integer.getInteger("rounds", 1500);
+  private static final int FEWEST_ROUNDS = 1_500;
 
   /** The JVM first compiles a method after 256 calls. */
   private static final int BRANCH_ROUNDS = 400;
@@ -41,7 +41,7 @@ public final class WarmUp implements AutoCloseable {
   private static final Duration LEADING_THAT_WARMS = Duration.ofSeconds(30);
 
   /** Meanwhile other nodes lead more than their share. */
-  private static final Duration LONGEST = Duration.ofSeconds(Integer.getInteger("longest", 90));
+  private static final Duration LONGEST = Duration.ofSeconds(90);
 
   /** The compiler reports its time only when it ends a method, which can take seconds. */
   private static final Duration QUIET_FOR = Duration.ofSeconds(3);
@@ -165,8 +165,8 @@ public final class WarmUp implements AutoCloseable {
               && (compilerMillis() - compiled) * QUIET_PARTS < QUIET_FOR.toMillis();
     }
     LOG.info(
-        "Ready to lead, after {} s of warm-up, {} rounds",
-        Duration.ofNanos(scheduler.nanos() - start).toSeconds(), rounds);
+        "Ready to lead, after {} s of warm-up",
+        Duration.ofNanos(scheduler.nanos() - start).toSeconds());
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
