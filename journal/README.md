@@ -61,6 +61,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [compiling-without-guesses](compiling-without-guesses.md) | A new leader keeps its compiled code, and a merge leaves the lead where it is |
 | [backlog-in-a-merge](backlog-in-a-merge.md) | Compactions wait for a build, and a busy leader's own build is waited for |
 | [leading-in-a-merge](leading-in-a-merge.md) | The lead goes to the first replica that has built, and what a handover costs on real machines |
+| [one-bad-machine](one-bad-machine.md) | Lost packets count as a delay, a pile of requests moves the lead at once, and a dead process is not waited for |
 | [gathering-requests](gathering-requests.md) | A leader reads each request as it comes, and misses the cache without exceptions |
 | [waiting-for-a-quick-disk](waiting-for-a-quick-disk.md) | A leader waits for a quick disk, since a trip to another thread costs more |
 | [refusals-at-the-peak](refusals-at-the-peak.md) | A leader refuses nothing while it only does its usual work slowly |

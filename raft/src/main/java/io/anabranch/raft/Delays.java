@@ -12,9 +12,10 @@ import java.util.Queue;
 
 /**
  * What a replica's machine would add to the slower writes, if it led: the longest of the waits for
- * a processor, a sync of the log, a very slow read, a round trip to a majority, and the packets that its link loses. A sum would
- * count a pause up to three times. Leaders and followers sample alike, so their measures compare.
- * The queue of a leader's own work is left out, since it follows the lead.
+ * a processor, a sync of the log, a very slow read, a round trip to a majority, and the packets
+ * that its link loses. A sum would count a pause up to three times. Leaders and followers sample
+ * alike, so their measures compare. The queue of a leader's own work is left out, since it follows
+ * the lead.
  */
 final class Delays {
   private static final int FIRST_MEMORY_TICKS = 60 * Ticks.SECOND;
@@ -151,7 +152,10 @@ final class Delays {
     packets.add(now);
     long sent = now.sent() - packets.element().sent();
     long lost = now.lost() - packets.element().lost() - IGNORED_LOSSES;
-    lossNanos = sent > 0 && lost > 0 ? RESEND_NANOS * Math.min(PACKETS_FOR_EACH_LOSS * lost, sent) / sent : 0;
+    lossNanos =
+        sent > 0 && lost > 0
+            ? RESEND_NANOS * Math.min(PACKETS_FOR_EACH_LOSS * lost, sent) / sent
+            : 0;
   }
 
   void forgetLosses() {

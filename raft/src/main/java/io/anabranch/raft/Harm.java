@@ -30,7 +30,12 @@ final class Harm {
     timedNanos = nowNanos;
   }
 
-  void tick(long nowNanos, long lastIndex, LongPredicate applied, StateMachine.Backlog backlog, boolean readsSlowly) {
+  void tick(
+      long nowNanos,
+      long lastIndex,
+      LongPredicate applied,
+      StateMachine.Backlog backlog,
+      boolean readsSlowly) {
     if (applied.test(timedIndex)) {
       // A queue lasts until an entry has got through within a tick.
       queued &= timedNanos != tickNanos;

@@ -251,7 +251,8 @@ final class PlacementPolicy {
       boolean slow =
           view.followers().stream()
               .anyMatch(peer ->
-                  isSound(leader, peer) && isSlower(leader.condition(), peer.condition().present()));
+                  isSound(leader, peer)
+                      && isSlower(leader.condition(), peer.condition().present()));
       quickTicks = slow ? 0 : quickTicks + 1;
       if (quickTicks >= Ticks.QUICK_STEADY || ++ticks >= Ticks.OVERLOAD_PATIENCE) {
         inheritedDelayMicros = 0;
@@ -263,9 +264,7 @@ final class PlacementPolicy {
     return view.followers().stream().anyMatch(peer -> favours(reason, view, peer));
   }
 
-  /**
-   * A move that ends a step's wait is worth a slower leader, short of a sick one.
-   */
+  /** A move that ends a step's wait is worth a slower leader, short of a sick one. */
   private boolean endsTheWait(View view, Follower peer) {
     return !isSick(peer.condition()) && onlyLeaderIsAwaited(view);
   }
@@ -291,7 +290,8 @@ final class PlacementPolicy {
       case CANNOT_WORK -> troubledTicks >= patience(own, other) && doesBetter(leader, peer);
       case BAD_DISK ->
           own.fitness() != Fitness.READY && applies(own.fitness()) && isSound(leader, peer);
-      // A follower may have led slowly in a bad spell of its host, which is worth a try to find out.
+      // A follower may have led slowly in a bad spell of its host, which is worth a try to find
+      // out.
       case SLOWNESS ->
           isSound(leader, peer)
               && isQuicker(leader.pilesUp() ? other.present() : other, own)

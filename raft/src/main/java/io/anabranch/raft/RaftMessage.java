@@ -59,10 +59,17 @@ sealed interface RaftMessage extends Message {
    * @param presentMicros its delay as a follower, if the other is one that it has led with
    */
   record Condition(
-      Fitness fitness, boolean cold, int unfinishedWork, int delayMicros, boolean starved, @Nullable Integer presentMicros) {
+      Fitness fitness,
+      boolean cold,
+      int unfinishedWork,
+      int delayMicros,
+      boolean starved,
+      @Nullable Integer presentMicros) {
     /** Leaves out how it has led. */
     Condition present() {
-      return presentMicros == null ? this : new Condition(fitness, cold, unfinishedWork, presentMicros, starved, null);
+      return presentMicros == null
+          ? this
+          : new Condition(fitness, cold, unfinishedWork, presentMicros, starved, null);
     }
   }
 

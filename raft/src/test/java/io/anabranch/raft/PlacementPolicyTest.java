@@ -34,7 +34,13 @@ class PlacementPolicyTest {
     long applied = INDEX;
 
     Condition condition() {
-      return new Condition(fitness, cold, work, 1000 * Math.max(delayMillis, ledWithMillis), starved, ledWithMillis > delayMillis ? 1000 * delayMillis : null);
+      return new Condition(
+          fitness,
+          cold,
+          work,
+          1000 * Math.max(delayMillis, ledWithMillis),
+          starved,
+          ledWithMillis > delayMillis ? 1000 * delayMillis : null);
     }
 
     Follower as(NodeId id, long match) {

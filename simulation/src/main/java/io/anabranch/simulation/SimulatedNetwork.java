@@ -1,5 +1,6 @@
 package io.anabranch.simulation;
 
+import com.google.common.base.Suppliers;
 import io.anabranch.net.Call;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Envelope;
@@ -7,8 +8,6 @@ import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import io.anabranch.net.Packets;
 import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -41,7 +41,6 @@ final class LeaderRehearsal {
   private static final int WATCH_MILLIS = 1000;
   private static final int MOST_WATCHES = 20;
   private static final int CONTENDED_EVERY = 4;
-  static final int CROWDED_EVERY = 300;
 
   private final Stage stage;
   private final DatabaseClient database;
@@ -72,14 +71,17 @@ final class LeaderRehearsal {
     statements = new Statements(database);
   }
 
-  /** Does what a leader does all the time, and now and then what it does as it takes over. */
+  /** Does what a busy shard's new leader does in its first second. */
+  void takeOver() {
+    statements.crowd(stage.scheduler(), stage::handOver);
+    var moments = new MomentMaker(catalog, stage.scheduler());
+    moments.begin();
+    statements.singleRows();
+    moments.takeSealed();
+  }
+
+  /** Does what a leader does all the time. */
   void round() {
-    if (rounds % CROWDED_EVERY == CROWDED_EVERY - 1) {
-      statements.crowd(stage.scheduler(), stage::handOver);
-      var moments = new MomentMaker(catalog, stage.scheduler());
-      moments.begin();
-      moments.takeSealed();
-    }
     statements.singleRows();
     statements.transfer(() -> {});
     if (rounds++ % CONTENDED_EVERY == 0) {

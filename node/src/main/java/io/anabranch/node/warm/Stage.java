@@ -64,7 +64,11 @@ final class Stage implements java.io.Closeable {
   private final Storage storage = Storage.rehearsed(scheduler);
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
   private final SequencedMap<NodeId, ShardServer> servers = new LinkedHashMap<>();
-  private final Router gateway = Router.witnessing(network.join(new NodeId("rehearsal-gateway"), NodeKind.PRODUCTION_GATEWAY), scheduler, SHARDS);
+  private final Router gateway =
+      Router.witnessing(
+          network.join(new NodeId("rehearsal-gateway"), NodeKind.PRODUCTION_GATEWAY),
+          scheduler,
+          SHARDS);
   private final Router peer = join(NodeKind.PRODUCTION_SHARD);
 
   Stage(Path folder) {

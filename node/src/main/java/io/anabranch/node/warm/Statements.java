@@ -2,7 +2,6 @@ package io.anabranch.node.warm;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
-import io.anabranch.net.Done;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Typing;
@@ -12,6 +11,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
+import io.anabranch.net.Done;
 import io.anabranch.protocol.client.DatabaseClient;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
@@ -66,7 +66,8 @@ final class Statements {
     List<Expr> all = table.columns().stream().<Expr>map(Column::reference).toList();
     Expr isPositive = Typing.operator(">=", operands);
     Expr hasId = Typing.operator(">=", List.of(all.getFirst(), operands.getLast()));
-    var source = new Operation.Source(table.id(), null, false, new Expr.And(List.of(hasId, isPositive)));
+    var source =
+        new Operation.Source(table.id(), null, false, new Expr.And(List.of(hasId, isPositive)));
     var raise = new Operation.Assignment(column.id(), Typing.operator("+", operands));
     insert = plan(schema, new Operation.Insert(table.id(), null, List.of()));
     update = plan(schema, new Operation.Update(source, List.of(raise), List.of()));

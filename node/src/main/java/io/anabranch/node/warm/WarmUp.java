@@ -34,6 +34,8 @@ public final class WarmUp implements AutoCloseable {
   /** The JVM first compiles a method after 256 calls. */
   private static final int BRANCH_ROUNDS = 400;
 
+  private static final int ROUNDS_OF_A_LEADER = 300;
+
   /** Leading so many does what a rehearsal would. */
   private static final int ENTRIES_THAT_WARM = 30_000;
 
@@ -159,6 +161,9 @@ public final class WarmUp implements AutoCloseable {
           return;
         }
         rehearsal.round();
+        if ((rounds + 1) % ROUNDS_OF_A_LEADER == 0) {
+          rehearsal.takeOver();
+        }
       }
       warm =
           rounds >= FEWEST_ROUNDS

@@ -53,16 +53,14 @@ class LeaderRehearsalTest {
   }
 
   @Test
-  void itsRoundsFetchRowsAndGoThroughAHandover() throws IOException {
+  void takesOverBesideACrowdAndFetchesRows() throws IOException {
     Counter fetches = Metrics.counter("anabranch.store.fetches");
     try (var stage = new Stage(folder.resolve("stage"))) {
       var rehearsal = new LeaderRehearsal(stage);
       var registry = new SimpleMeterRegistry();
       Metrics.addRegistry(registry);
       try {
-        for (int round = 0; round < LeaderRehearsal.CROWDED_EVERY; round++) {
-          rehearsal.round();
-        }
+        rehearsal.takeOver();
         assertThat(fetches.count()).isPositive();
       } finally {
         Metrics.removeRegistry(registry);

@@ -1,6 +1,7 @@
 package io.anabranch.shard.term;
 
 import io.anabranch.protocol.sql.Sheddable.Stake;
+import io.anabranch.raft.StateMachine.Backlog;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
@@ -10,7 +11,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import io.anabranch.raft.StateMachine.Backlog;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -53,8 +53,7 @@ class PlacementSimulationTest {
           killed.retired = true;
           killed.process.crash();
           group.director.sleep(Duration.ofMillis(290));
-          group.world.check(
-              group.others(killed).stream().anyMatch(Member::leads), "another leads");
+          group.world.check(group.others(killed).stream().anyMatch(Member::leads), "another leads");
         });
   }
 

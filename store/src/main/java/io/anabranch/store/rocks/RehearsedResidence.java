@@ -22,6 +22,7 @@ public final class RehearsedResidence implements Residence {
 
   @Override
   public boolean lacks(Miss.Read read) {
-    return read.family() >= Space.SHARED_FAMILY && reads.getAndIncrement() % READS_FOR_EACH_MISS == 0;
+    return read.family() >= Space.SHARED_FAMILY
+        && reads.getAndIncrement() % READS_FOR_EACH_MISS == 0;
   }
 }
