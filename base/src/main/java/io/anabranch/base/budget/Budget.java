@@ -62,6 +62,7 @@ public final class Budget {
   private final Brake brake = new Brake();
   private final Turns turns;
   private final Buffers buffers;
+  private final Copies copies = new Copies();
   private final AtomicReference<Commits> commits = new AtomicReference<>(Commits.NONE);
   private volatile Consumer<Commits> listener = _ -> {};
   private volatile long writtenAt;
@@ -100,6 +101,10 @@ public final class Budget {
     room = new Room(processors);
     turns = new Turns(scheduler, processors, new Readings());
     buffers = new Buffers(scheduler, Runtime.getRuntime().maxMemory());
+  }
+
+  public Copies copies() {
+    return copies;
   }
 
   public Buffers buffers() {

@@ -72,6 +72,7 @@ final class SeedCopy {
   private final LaterTables later;
   private final TimeLeft timeLeft;
   private final Borrowing borrowing;
+  private final Overtaking overtaking;
   private final Map<NodeId, Long> bytesBySource = new ConcurrentHashMap<>();
   private volatile long lastBytesAtNanos;
   private volatile boolean whole;
@@ -106,6 +107,7 @@ final class SeedCopy {
     later = new LaterTables(seed, first, host, means.demand());
     borrowing = new Borrowing(seed, first, later, means, new Borrowed());
     timeLeft = new TimeLeft(scheduler::nanos, this::bytesLeft);
+    overtaking = new Overtaking(scheduler, bytesTotal, this::bytesCopied);
     adopted = isMirror;
     staged = isMirror || store.staged().containsAll(seed.localTrees());
   }
@@ -204,6 +206,7 @@ final class SeedCopy {
     while (!stopped && !isWhole() && !(step instanceof SeedSources.GoWithout)) {
       try {
         woken = new CompletableFuture<>();
+        scheduler.budget().copies().note(this, leading);
         reviewLanding();
         if (staged && later.haveCome()) {
           offerFilesOnlyIfWhole();
@@ -230,6 +233,11 @@ final class SeedCopy {
       }
     }
     borrowing.end();
+    scheduler.budget().copies().note(this, false);
+    if (isWhole() && leading && !bytesBySource.isEmpty()) {
+      long bytes = bytesBySource.values().stream().mapToLong(Long::longValue).sum();
+      scheduler.budget().copies().came(Math.min(bytes, bytesTotal), startNanos, lastBytesAtNanos);
+    }
     if (isWhole() && !bytesBySource.isEmpty()) {
       logEnd(Duration.ofNanos(scheduler.nanos() - startNanos));
     }
@@ -319,6 +327,10 @@ final class SeedCopy {
     Map<NodeId, SeedRequests.Answer> answers =
         scheduler.await(peers.ask(new SeedRequests.Seek(seed.generation())));
     noteHolders(answers);
+    if (overtaking.begins(answers)) {
+      overtake();
+      return;
+    }
     if ((servesSome() || (staged && wantsSnapshot))
         && answers.values().stream().noneMatch(SeedRequests.Answer::hasRows)) {
       // It may come to lead, and then takes its tables from any checkpoint.
@@ -346,6 +358,17 @@ final class SeedCopy {
       case SeedSources.AwaitTurn _ -> scheduler.sleep(POLL);
       case SeedSources.TakeSnapshot _, SeedSources.AwaitPeers _ -> scheduler.sleep(RETRY);
       case SeedSources.GoWithout _ -> giveUp(SeedSources.isDeleted(answers) ? "deleted" : "lost");
+    }
+  }
+
+  private void overtake() {
+    try {
+      LOG.info("Shard {} copies its seed beside its leader, which is far behind", host.shard());
+      Failpoints.reach("seed.overtaking");
+      step = new SeedSources.Copy(lender());
+      fillFrom(lender());
+    } finally {
+      overtaking.end();
     }
   }
 
@@ -484,7 +507,7 @@ final class SeedCopy {
     peers
         .ask(new SeedRequests.Seek(seed.generation()))
         .thenAccept(answers -> {
-          if (SeedSources.isDeleted(answers)) {
+          if (SeedSources.isDeleted(answers) || overtaking.hinders(answers)) {
             running.cancel(false);
           } else if (!running.isDone()) {
             noteHolders(answers);
@@ -502,6 +525,9 @@ final class SeedCopy {
 
   /** Says who waits for this replica to have the seed, however it comes. */
   Priority priority() {
+    if (overtaking.isUnderWay() && !building) {
+      return Priority.AWAITED;
+    }
     if (staged && leading) {
       return wanted || !building ? Priority.AWAITED : Priority.BEHIND;
     }

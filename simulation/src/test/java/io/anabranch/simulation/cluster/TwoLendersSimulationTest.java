@@ -75,6 +75,7 @@ class TwoLendersSimulationTest {
     private final SetMultimap<Integer, NodeId> borrowers = LinkedHashMultimap.create();
     private int strikesLeft = 3;
     private int mixed;
+    private int overtakings;
 
     Play(World world, Cluster cluster, SimulatedProcess director) {
       this.world = world;
@@ -117,10 +118,10 @@ class TwoLendersSimulationTest {
       awaitEveryReplica();
       archives.audit();
       world.check(!borrowers.isEmpty(), "production's files are seen to be sent");
-      // Each leader copies for itself, and only a crash changes the leader.
+      // Each leader copies for itself, and only a crash or a follower that overtakes changes it.
       world.check(
-          trouble == Trouble.CRASHED_RECEIVER || borrowers.size() == borrowers.keySet().size(),
-          "production sends a shard's tables to one replica",
+          trouble == Trouble.CRASHED_RECEIVER || borrowers.size() <= borrowers.keySet().size() + overtakings,
+          "production sends a shard's tables to one replica, and to one that overtakes it",
           borrowers);
     }
 
@@ -170,6 +171,7 @@ class TwoLendersSimulationTest {
       } else if (step.equals("seed.second-lender")) {
         slow.remove(machine);
       }
+      overtakings += step.equals("seed.overtaking") ? 1 : 0;
       if (step.equals("seed.checkpointed")) {
         lenders.add(machine);
       } else if (step.equals("transfer.file-copied") && slow.contains(machine)) {

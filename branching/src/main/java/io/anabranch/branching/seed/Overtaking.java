@@ -1,0 +1,114 @@
+package io.anabranch.branching.seed;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.budget.Copies;
+import io.anabranch.branching.seed.SeedRequests.Answer;
+import io.anabranch.net.NodeId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a follower copies a first seed from production beside its leader. It does so
+ * once, if its node has finished its own copies and the leader is far behind them. The lead then
+ * goes to whichever is ahead. So a slow machine holds a branch up for about twice the usual time at
+ * most (journal/stragglers.md). Any thread.
+ */
+final class Overtaking {
+  /** A second copy runs compiled code, and a slow machine is also slow to join its files. */
+  private static final double SHARE_OF_OWN_TIME = 2.0 / 3;
+
+  /** Less would go into starting the copy and handing over. */
+  private static final long LEAST_SECONDS_LEFT = 3;
+
+  /** If it has had no more bytes than the leader by then, the lender is what is slow. */
+  private static final long TRIAL_NANOS = Duration.ofSeconds(4).toNanos();
+
+  private record Start(NodeId leader, long nanos, long ownBytes, long leadersBytes) {}
+
+  private final Scheduler scheduler;
+  private final Copies copies;
+  private final long bytesTotal;
+  private final LongSupplier ownBytes;
+  private final long sinceNanos;
+  private final Map<NodeId, Long> bytesOfPeers = new HashMap<>();
+  private final Map<NodeId, TimeLeft> timesOfPeers = new HashMap<>();
+  private @Nullable Start start;
+  private boolean tried;
+
+  Overtaking(Scheduler scheduler, long bytesTotal, LongSupplier ownBytes) {
+    this.scheduler = scheduler;
+    this.bytesTotal = bytesTotal;
+    this.ownBytes = ownBytes;
+    copies = scheduler.budget().copies();
+    sinceNanos = scheduler.nanos();
+  }
+
+  /** Takes the peers' latest answers, and returns whether the copy begins now. */
+  synchronized boolean begins(Map<NodeId, Answer> answers) {
+    if (tried || answers.values().stream().anyMatch(this::hasAllBytes)) {
+      return false;
+    }
+    answers.forEach((peer, answer) -> bytesOfPeers.put(peer, answer.bytesCopied()));
+    List<NodeId> copying =
+        answers.keySet().stream().filter(peer -> secondsLeft(peer) != null).toList();
+    if (copying.size() != 1 || !isFarBehind(copying.getFirst()) || !copies.beginAlone(this)) {
+      return false;
+    }
+    NodeId leader = copying.getFirst();
+    start = new Start(leader, scheduler.nanos(), ownBytes.getAsLong(), bytesOf(leader));
+    tried = true;
+    return true;
+  }
+
+  /** Takes later answers, and returns whether the copy only takes from what the leader gets. */
+  synchronized boolean hinders(Map<NodeId, Answer> answers) {
+    if (answers.values().stream().anyMatch(Answer::hasRows)) {
+      end();
+    }
+    Answer leader = start == null ? null : answers.get(start.leader());
+    return start != null
+        && leader != null
+        && !hasAllBytes(leader)
+        && scheduler.nanos() - start.nanos() >= TRIAL_NANOS
+        && ownBytes.getAsLong() - start.ownBytes() <= leader.bytesCopied() - start.leadersBytes();
+  }
+
+  /** Returns whether the shard may be waiting for this copy. */
+  synchronized boolean isUnderWay() {
+    return start != null;
+  }
+
+  synchronized void end() {
+    start = null;
+    copies.note(this, false);
+  }
+
+  private boolean hasAllBytes(Answer answer) {
+    return answer.hasRows() || answer.bytesCopied() >= bytesTotal;
+  }
+
+  private boolean isFarBehind(NodeId leader) {
+    long left = Objects.requireNonNullElse(secondsLeft(leader), 0L);
+    return left > LEAST_SECONDS_LEFT
+        && copies
+            .timeFor(bytesTotal, sinceNanos)
+            .filter(own -> left * 1000 >= SHARE_OF_OWN_TIME * own.toMillis())
+            .isPresent();
+  }
+
+  private long bytesOf(NodeId peer) {
+    return bytesOfPeers.getOrDefault(peer, 0L);
+  }
+
+  private @Nullable Long secondsLeft(NodeId peer) {
+    return timesOfPeers
+        .computeIfAbsent(
+            peer, _ -> new TimeLeft(scheduler::nanos, () -> bytesTotal - bytesOf(peer)))
+        .seconds();
+  }
+}
