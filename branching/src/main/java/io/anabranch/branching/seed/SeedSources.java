@@ -93,7 +93,12 @@ final class SeedSources {
     boolean leaderIsCopying =
         answers.values().stream().anyMatch(Answer::canServe)
             && answers.values().stream().noneMatch(Answer::hasRows);
-    if (leaderIsCopying || before.stream().anyMatch(peer -> isCopying(peer, answers))) {
+    if (leaderIsCopying) {
+      // A peer that only waits for the leader has not stopped.
+      progress.clear();
+      return new AwaitTurn();
+    }
+    if (before.stream().anyMatch(peer -> isCopying(peer, answers))) {
       return new AwaitTurn();
     }
     // The last in the list is the least likely to lead, and so has the most time to spare.

@@ -48,6 +48,14 @@ class SeedSourcesTest {
   }
 
   @Test
+  void aPeersTurnBeginsOnlyWhenTheLeaderHasCopied() {
+    sources.next(Map.of(FIRST, NOTHING, SECOND, NOTHING));
+    settled(Map.of(FIRST, new Answer(Holding.SOME_TABLES, 1), SECOND, NOTHING));
+    assertThat(sources.next(Map.of(FIRST, new Answer(Holding.ROWS, 2), SECOND, NOTHING)))
+        .isEqualTo(new SeedSources.AwaitTurn());
+  }
+
+  @Test
   void aPeerThatHasStoppedHoldsNobodyUp() {
     assertThat(settled(Map.of(FIRST, FILES, SECOND, NOTHING)))
         .isEqualTo(new SeedSources.Copy(FIRST));
