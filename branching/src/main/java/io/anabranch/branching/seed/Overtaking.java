@@ -1,12 +1,13 @@
 package io.anabranch.branching.seed;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Copies;
 import io.anabranch.branching.seed.SeedRequests.Answer;
 import io.anabranch.net.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -30,13 +31,27 @@ final class Overtaking {
 
   private record Start(NodeId leader, long nanos, long ownBytes, long leadersBytes) {}
 
+  /** A peer's copy, from its first bytes on. */
+  private final class PeersCopy {
+    final long seenAtNanos = scheduler.nanos();
+    long bytes;
+    final TimeLeft timeLeft = new TimeLeft(scheduler::nanos, () -> bytesTotal - bytes);
+
+    /** Its first moments say little of its pace. */
+    boolean isFarBehind(Duration own) {
+      long left = Objects.requireNonNullElse(timeLeft.seconds(), 0L);
+      return scheduler.nanos() - seenAtNanos >= own.toNanos() / 2
+          && left > LEAST_SECONDS_LEFT
+          && left * 1000 >= SHARE_OF_OWN_TIME * own.toMillis();
+    }
+  }
+
   private final Scheduler scheduler;
   private final Copies copies;
   private final long bytesTotal;
   private final LongSupplier ownBytes;
   private final long sinceNanos;
-  private final Map<NodeId, Long> bytesOfPeers = new HashMap<>();
-  private final Map<NodeId, TimeLeft> timesOfPeers = new HashMap<>();
+  private final Map<NodeId, PeersCopy> copiesOfPeers = new HashMap<>();
   private @Nullable Start start;
   private boolean tried;
 
@@ -53,14 +68,23 @@ final class Overtaking {
     if (tried || answers.values().stream().anyMatch(this::hasAllBytes)) {
       return false;
     }
-    answers.forEach((peer, answer) -> bytesOfPeers.put(peer, answer.bytesCopied()));
-    List<NodeId> copying =
-        answers.keySet().stream().filter(peer -> secondsLeft(peer) != null).toList();
-    if (copying.size() != 1 || !isFarBehind(copying.getFirst()) || !copies.beginAlone(this)) {
+    Maps.filterValues(answers, answer -> answer.bytesCopied() > 0)
+        .forEach(
+            (peer, answer) ->
+                copiesOfPeers.computeIfAbsent(peer, _ -> new PeersCopy()).bytes =
+                    answer.bytesCopied());
+    Map<NodeId, PeersCopy> moving =
+        Map.copyOf(Maps.filterValues(copiesOfPeers, copy -> copy.timeLeft.seconds() != null));
+    if (moving.size() != 1) {
       return false;
     }
-    NodeId leader = copying.getFirst();
-    start = new Start(leader, scheduler.nanos(), ownBytes.getAsLong(), bytesOf(leader));
+    var leader = Iterables.getOnlyElement(moving.entrySet());
+    if (copies.timeFor(bytesTotal, sinceNanos).filter(leader.getValue()::isFarBehind).isEmpty()
+        || !copies.beginAlone(this)) {
+      return false;
+    }
+    start =
+        new Start(leader.getKey(), scheduler.nanos(), ownBytes.getAsLong(), leader.getValue().bytes);
     tried = true;
     return true;
   }
@@ -90,25 +114,5 @@ final class Overtaking {
 
   private boolean hasAllBytes(Answer answer) {
     return answer.hasRows() || answer.bytesCopied() >= bytesTotal;
-  }
-
-  private boolean isFarBehind(NodeId leader) {
-    long left = Objects.requireNonNullElse(secondsLeft(leader), 0L);
-    return left > LEAST_SECONDS_LEFT
-        && copies
-            .timeFor(bytesTotal, sinceNanos)
-            .filter(own -> left * 1000 >= SHARE_OF_OWN_TIME * own.toMillis())
-            .isPresent();
-  }
-
-  private long bytesOf(NodeId peer) {
-    return bytesOfPeers.getOrDefault(peer, 0L);
-  }
-
-  private @Nullable Long secondsLeft(NodeId peer) {
-    return timesOfPeers
-        .computeIfAbsent(
-            peer, _ -> new TimeLeft(scheduler::nanos, () -> bytesTotal - bytesOf(peer)))
-        .seconds();
   }
 }
