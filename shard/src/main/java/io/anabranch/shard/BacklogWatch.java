@@ -1,9 +1,15 @@
 package io.anabranch.shard;
 
+import com.google.common.collect.Sets;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.net.NodeId;
+import io.anabranch.shard.role.BuildQuorum;
+import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.store.Store;
+import io.anabranch.store.TreeId;
 import java.time.Duration;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,15 +23,22 @@ final class BacklogWatch {
 
   private final Replica replica;
   private final CatchUp catchUp;
+  private final BuildPace pace;
+  private Set<TreeId> awaited = Set.of();
   private boolean watching;
 
   BacklogWatch(Replica replica, CatchUp catchUp) {
     this.replica = replica;
     this.catchUp = catchUp;
+    pace = new BuildPace(replica.scheduler()::nanos);
   }
 
-  /** Says that the next entry waits for a build. */
-  void stalled() {
+  /** Says that the next entry waits for some trees. */
+  void stalled(Set<TreeId> trees) {
+    if (!trees.equals(awaited)) {
+      awaited = Set.copyOf(trees);
+      pace.forget();
+    }
     if (!watching) {
       watching = true;
       lookLater();
@@ -67,11 +80,19 @@ final class BacklogWatch {
     boolean wanted = catchUp.wantsSnapshot();
     long logBytes = replica.raft().status().unappliedBytes();
     catchUp.heard(backlog, logBytes, replica.store().freeDiskBytes());
+    if (replica.waitsForBuild() && replica.role().switchQuorum() == BuildQuorum.SERVING_REPLICA) {
+      Store store = replica.store();
+      double done = TreeProgress.of(store, Sets.filter(awaited, tree -> !store.isComplete(tree))).done();
+      boolean putOff = !catchUp.hurries() && replica.scheduler().budget().isDeferred(Priority.BEHIND);
+      if (pace.crawls(done, putOff)) {
+        catchUp.crawls(backlog, done, store.freeDiskBytes());
+      }
+    }
     if (!wanted && catchUp.wantsSnapshot()) {
       LOG.info(
           "Shard {} is {} bytes of builds and {} of log behind its leader, and asks for a snapshot",
           replica.shard(),
-          backlog.laterBytes(),
+          backlog.nextBytes() + backlog.laterBytes(),
           logBytes);
     }
     replica.unfinished().changed();

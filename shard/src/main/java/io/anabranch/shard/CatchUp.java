@@ -21,9 +21,16 @@ final class CatchUp {
   /** Twice what a replica that keeps up holds. None of it can be trimmed until it is applied. */
   private static final long LONG_LOG_BYTES = 256 << 20;
 
+  /** On the follower alone, which is what counts if its machine is the slow one. */
+  private static final double PRICE_TO_RECEIVE = 0.75;
+
+  /** Less is built in seconds on any machine that runs at all. */
+  private static final long LEAST_BYTES_WORTH_SPARING = 64 << 20;
+
   private final LongSupplier nanos;
   private long hurriedUntilNanos;
   private volatile boolean wantsSnapshot;
+  private boolean sparesABuild;
 
   CatchUp(LongSupplier nanos) {
     this.nanos = nanos;
@@ -41,15 +48,31 @@ final class CatchUp {
     // A snapshot that is on its way is not called off for each build that ends meanwhile.
     wantsSnapshot =
         wantsSnapshot
-            ? backlog.laterBytes() > 0 || (longLog && backlog.snapshotBytes() > 0)
+            ? backlog.laterBytes() > 0 || (sparesABuild && backlog.nextBytes() > 0) || (longLog && backlog.snapshotBytes() > 0)
             : (shorterThanLog
                     || backlog.laterBytes() > PRICE_OF_A_SNAPSHOT * backlog.snapshotBytes())
                 && freeDiskBytes > ROOM_FOR_A_SNAPSHOT * backlog.snapshotBytes();
+    sparesABuild &= wantsSnapshot;
+  }
+
+  /**
+   * Hears that the build which it waits for crawls, on a shard whose leader has no production
+   * writes to spare (journal/stragglers.md).
+   */
+  void crawls(Backlog backlog, double done, long freeDiskBytes) {
+    double left = (1 - done) * backlog.nextBytes();
+    if (left >= LEAST_BYTES_WORTH_SPARING
+        && left + backlog.laterBytes() > PRICE_TO_RECEIVE * backlog.snapshotBytes()
+        && freeDiskBytes > ROOM_FOR_A_SNAPSHOT * backlog.snapshotBytes()) {
+      sparesABuild = true;
+      wantsSnapshot = true;
+    }
   }
 
   /** Says that a snapshot has come, or that there is no leader to lend one. */
   void forgetSnapshot() {
     wantsSnapshot = false;
+    sparesABuild = false;
   }
 
   /** Returns whether builds or log have queued up lately, so that this replica must keep pace. */

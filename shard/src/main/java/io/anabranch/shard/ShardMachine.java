@@ -224,7 +224,7 @@ final class ShardMachine implements StateMachine<Long> {
       Failpoints.reach("switch.stalled");
       replica.unfinished().changed();
       lacksBuild = replica.store().forest().trees().keySet().containsAll(trees);
-      replica.backlogWatch().stalled();
+      replica.backlogWatch().stalled(trees);
       Trees.failure(replica.store(), trees).ifPresent(replica::refetch);
     }
     return !stalled;

@@ -64,6 +64,34 @@ class CatchUpTest {
   }
 
   @Test
+  void aLargeBuildThatCrawlsGivesWayToASnapshotUntilItHasEnded() {
+    var build = new Backlog(2L << 30, 0, 2L << 30);
+    catchUp.crawls(build, 0.5, Long.MAX_VALUE);
+    catchUp.crawls(build, 0.1, 3L << 30);
+    catchUp.crawls(new Backlog(2L << 30, 0, 20L << 30), 0.1, Long.MAX_VALUE);
+    catchUp.crawls(new Backlog(100, 0, 100), 0.1, Long.MAX_VALUE);
+    assertThat(catchUp.wantsSnapshot()).isFalse();
+
+    catchUp.crawls(build, 0.1, Long.MAX_VALUE);
+    catchUp.heard(build, 0, Long.MAX_VALUE);
+    assertThat(catchUp.wantsSnapshot()).isTrue();
+    catchUp.heard(Backlog.NONE, 0, Long.MAX_VALUE);
+    assertThat(catchUp.wantsSnapshot()).isFalse();
+  }
+
+  @Test
+  void aBuildIsJudgedOnlyByTheTimeInWhichItWasNotPutOff() {
+    var pace = new BuildPace(nanos::get);
+    for (int second = 0; second < 60; second++) {
+      assertThat(pace.crawls(0, true)).isFalse();
+      nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+    }
+    nanos.addAndGet(Duration.ofSeconds(3).toNanos());
+    assertThat(pace.crawls(0.25, false)).isFalse();
+    assertThat(pace.crawls(0.1, false)).isTrue();
+  }
+
+  @Test
   void noSnapshotFillsTheDisk() {
     hear(700, 400);
     assertThat(catchUp.wantsSnapshot()).isFalse();
