@@ -212,6 +212,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [twelve-shards](twelve-shards.md) | The shorter cycle on twelve shards |
 | [twelve-shards-with-workers](twelve-shards-with-workers.md) | What the worker and batching gain on twelve shards |
 | [runs-at-scale-before](runs-at-scale-before.md) | The first release's figures on many machines |
+| [stragglers](stragglers.md) | A follower copies beside a slow leader, a slow follower copies in place of building, and fills give way |
 | [settling](settling.md) | Why settling took half a minute more, and 95 s more at full size |
 | [full-size](full-size.md) | Why 48 shards took 292 s where twelve took 120, and what a later run on twelve still missed |
 | [documents-that-disagreed](documents-that-disagreed.md) | Twenty places where the documents of 0.2.0 disagreed |

@@ -1,0 +1,40 @@
+# The branch cluster's slow machines
+
+## The problem
+
+[At full size](full-size-after-the-first-changes.md) each branch machine has two cores, leads one shard and follows two. Hosts took 0.8 cores from three of the 48. Those three ended the branch phase, at 61 to 65 s against 41 for the next, and were among the last in the alter.
+That run's logs and samples, and those of a later run of six shards, gave the rest.
+
+| Seen | Where |
+| --- | --- |
+| An awaited index took 15 to 19 processor-seconds, at 1.1 to 1.3 cores. The 0.7 in that run's table was a mean over the statements and over machines that had finished | Every healthy machine |
+| The feed of three shards takes 0.3 cores, and the node's compiler 0.12. Only 0.1 was idle, so the build already used both cores | The same |
+| A fill that was put off still took in 6 MB/s, and its lender sent up to 24. That cost about 0.18 cores, half of them in the kernel and the tunnel | The same |
+| Both followers of a shard took the same early snapshot, and each then built everything. One's turn had been timed from the seed's start | Two of six shards |
+| A slow machine built its two followers' tables for 170 s, after every other machine had finished | Six shards |
+
+## What changed
+
+| Change | Why this way |
+| --- | --- |
+| A fill that is put off gets 0.0015 of a processor for each shard, in place of 0.02 | A full stop would need new signs of life for turns, leases and stalled sources. With less for each shard, those time out |
+| DDL on a branch puts fills off | Its rounds each wait for the slowest of all machines, which fills had kept full |
+| A follower's turn begins when its leader has copied | The second then gets what the leader has built meanwhile |
+| **A follower copies the seed beside a leader that is far behind** | See below |
+| A follower whose build crawls takes a snapshot | Receiving a table now costs about half of building it. With the leader's part that saves nothing in all, so it is only for a machine that would be the last |
+
+## Overtaking
+
+| Option | For and against |
+| --- | --- |
+| Move the lead before the copy | A host's share shows only under load |
+| Move it as soon as the copy is slow | The other machine then has two copies at once, which is no quicker than one at half speed. And nothing says yet whether the lender is the slow one |
+| Every idle follower copies from production | It needs no estimates. But production would lend most tables twice, and one shard's three replicas would all compete |
+| **Only a node that has finished its own copy, and only if the leader has two thirds of that time left** | Taken. The pace is measured on that node, in this seed. It needs no message and no rule of placement: the lead already goes to whichever replica is ahead |
+
+It gives up after 4 s if it has had no more bytes than the leader, since the lender is then what is slow. It uses only the first checkpoint, so it has no seam.
+
+**It bounds the tail, and cannot remove it.** A shard cannot be split, so it either stays on half a machine or shares a whole one, and both take twice the usual time. A copy gains because the second runs compiled code.
+An alter after it gains nothing at exactly half speed, since one machine then builds two indexes. The gain is for machines that are slower than that, which had no bound.
+
+A wrong guess: the first version believed any peer's estimate. On real processes a leader lost an election, and its successor's first second looked so slow that the third replica copied too. A copy is now judged after half of the node's own time.
