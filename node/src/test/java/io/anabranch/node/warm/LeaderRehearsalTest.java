@@ -72,9 +72,13 @@ class LeaderRehearsalTest {
   @Test
   void goesThroughEveryStepOfAFirstBranch() throws IOException {
     try (var stage = new Stage(folder.resolve("stage"))) {
-      new BranchRehearsal(stage).round();
+      var rehearsal = new BranchRehearsal(stage);
+      rehearsal.round();
+      assertThat(reached).contains("seed.adopted", "cut.marked", "store.joined", "feed.applied");
+      reached.clear();
+      rehearsal.migrate();
     }
-    assertThat(reached).contains("seed.adopted", "cut.marked", "store.joined", "feed.applied");
+    assertThat(reached).contains("switch.swapped", "build.verified");
   }
 
   @Test
