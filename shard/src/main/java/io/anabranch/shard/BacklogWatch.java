@@ -82,8 +82,10 @@ final class BacklogWatch {
     catchUp.heard(backlog, logBytes, replica.store().freeDiskBytes());
     if (replica.waitsForBuild() && replica.role().switchQuorum() == BuildQuorum.SERVING_REPLICA) {
       Store store = replica.store();
-      double done = TreeProgress.of(store, Sets.filter(awaited, tree -> !store.isComplete(tree))).done();
-      boolean putOff = !catchUp.hurries() && replica.scheduler().budget().isDeferred(Priority.BEHIND);
+      double done =
+          TreeProgress.of(store, Sets.filter(awaited, tree -> !store.isComplete(tree))).done();
+      boolean putOff =
+          !catchUp.hurries() && replica.scheduler().budget().isDeferred(Priority.BEHIND);
       if (pace.crawls(done, putOff)) {
         catchUp.crawls(backlog, done, store.freeDiskBytes());
       }

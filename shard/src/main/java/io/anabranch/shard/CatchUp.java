@@ -48,7 +48,9 @@ final class CatchUp {
     // A snapshot that is on its way is not called off for each build that ends meanwhile.
     wantsSnapshot =
         wantsSnapshot
-            ? backlog.laterBytes() > 0 || (sparesABuild && backlog.nextBytes() > 0) || (longLog && backlog.snapshotBytes() > 0)
+            ? backlog.laterBytes() > 0
+                || (sparesABuild && backlog.nextBytes() > 0)
+                || (longLog && backlog.snapshotBytes() > 0)
             : (shorterThanLog
                     || backlog.laterBytes() > PRICE_OF_A_SNAPSHOT * backlog.snapshotBytes())
                 && freeDiskBytes > ROOM_FOR_A_SNAPSHOT * backlog.snapshotBytes();

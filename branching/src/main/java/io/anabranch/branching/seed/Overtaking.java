@@ -69,10 +69,8 @@ final class Overtaking {
       return false;
     }
     Maps.filterValues(answers, answer -> answer.bytesCopied() > 0)
-        .forEach(
-            (peer, answer) ->
-                copiesOfPeers.computeIfAbsent(peer, _ -> new PeersCopy()).bytes =
-                    answer.bytesCopied());
+        .forEach((peer, answer) ->
+            copiesOfPeers.computeIfAbsent(peer, _ -> new PeersCopy()).bytes = answer.bytesCopied());
     Map<NodeId, PeersCopy> moving =
         Map.copyOf(Maps.filterValues(copiesOfPeers, copy -> copy.timeLeft.seconds() != null));
     if (moving.size() != 1) {
@@ -84,7 +82,8 @@ final class Overtaking {
       return false;
     }
     start =
-        new Start(leader.getKey(), scheduler.nanos(), ownBytes.getAsLong(), leader.getValue().bytes);
+        new Start(
+            leader.getKey(), scheduler.nanos(), ownBytes.getAsLong(), leader.getValue().bytes);
     tried = true;
     return true;
   }

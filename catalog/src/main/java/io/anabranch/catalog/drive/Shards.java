@@ -13,10 +13,12 @@ import io.anabranch.protocol.ShardRequests.Lease;
 import io.anabranch.protocol.ShardRequests.Leased;
 import io.anabranch.protocol.SwitchRequests;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -147,12 +149,30 @@ public final class Shards {
    * alone and unseen. One that does not answer holds nothing up.
    */
   void witnessEachOther(DatabaseId database) {
+    witnessAfter(database, Collections.nCopies(count(), CompletableFuture.completedFuture(null)));
+  }
+
+  /** Does the same, and reads each shard's mark as soon as its own call has been answered. */
+  void witnessAfter(DatabaseId database, List<? extends CompletableFuture<?>> calls) {
     if (count() > 1) {
-      var marks = new TreeMap<Integer, Mark>();
-      poll(new ShardRequests.ReadMark(database), patience)
-          .forEach(answer -> answer.value().ifPresent(mark -> marks.put(answer.shard(), mark)));
-      poll(new ShardRequests.Witness(database, marks), patience);
+      var read = new ShardRequests.ReadMark(database);
+      var marks = new ConcurrentSkipListMap<Integer, Mark>();
+      IntStream.range(0, count())
+          .mapToObj(shard ->
+              calls
+                  .get(shard)
+                  .thenCompose(_ -> call(shard, read))
+                  .handle((mark, _) -> mark == null ? null : marks.put(shard, mark)))
+          .toList()
+          .forEach(scheduler::await);
+      calls.forEach(scheduler::await);
+      poll(new ShardRequests.Witness(database, new TreeMap<>(marks)), patience);
     }
+  }
+
+  /** Sends a request to all, and returns each one's call. */
+  <R> List<CompletableFuture<R>> callEach(Request<R> request) {
+    return IntStream.range(0, count()).mapToObj(shard -> call(shard, request)).toList();
   }
 
   /** Has large transactions give way. It is asked again and again, so no answer is waited for. */

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -433,18 +434,23 @@ final class SwitchDriver {
             new SwitchRequests.Decide(database, change.id(), change.openAttempt(), proposed));
     laps.ended("decide");
     Failpoints.reach("catalog.switch.decided");
-    List<Progress> finished =
-        shards.askAll(
+    List<CompletableFuture<Progress>> finishing =
+        shards.callEach(
             new SwitchRequests.Finish(database, change.id(), change.openAttempt(), decided));
-    laps.ended("swap");
+    if (decided == Outcome.COMMIT) {
+      shards.witnessAfter(database, finishing);
+    }
+    List<Progress> finished = finishing.stream().map(leader.scheduler()::await).toList();
     // A deciding shard that was put back may have lost a COMMIT that another has obeyed.
     Outcome outcome = any(finished, Phase.SWAPPED) ? Outcome.COMMIT : decided;
     SwitchReport report = show(finished);
-    if (outcome == Outcome.COMMIT) {
+    if (outcome != decided) {
       shards.witnessEachOther(database);
+    }
+    if (outcome == Outcome.COMMIT) {
       owner.committed();
     }
-    laps.ended("witness");
+    laps.ended("swap and witness");
     Failpoints.reach("catalog.switch.finished");
     term.update(draft -> {
       if (outcome == Outcome.COMMIT) {

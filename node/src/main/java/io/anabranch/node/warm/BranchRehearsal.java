@@ -1,20 +1,20 @@
 package io.anabranch.node.warm;
 
 import com.google.common.base.Preconditions;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests;
-import io.anabranch.protocol.client.ClusterClient;
-import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.client.DatabaseClient;
 import java.time.Duration;
-import java.util.Map;
-import io.anabranch.model.schema.Schema;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -50,7 +50,8 @@ final class BranchRehearsal {
     Router gateway = stage.openBranchShards();
     catalog = new Switcher(stage.joinBranchShards(NodeKind.CATALOG), stage.scheduler(), BRANCH);
     askUntil(new BranchRequests.KeepMirror(1, WAIT_MILLIS), BranchRequests.MirrorReport::seeded);
-    production.cut(cut -> catalog.askAll(new BranchRequests.CreateAt(BRANCH, cut, NAME, cut, false)));
+    production.cut(
+        cut -> catalog.askAll(new BranchRequests.CreateAt(BRANCH, cut, NAME, cut, false)));
     askUntil(
         new BranchRequests.Await(BRANCH, 0, WAIT_MILLIS),
         report -> report.feeding() != BranchRequests.Feeding.AWAITING_CUT);

@@ -1,19 +1,14 @@
 package io.anabranch.node.warm;
 
-import com.google.common.base.Preconditions;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeKind;
-import io.anabranch.net.Request;
 import io.anabranch.protocol.CutRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.MomentMaker;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.SwitchPlan;
-import io.anabranch.protocol.SwitchRequests;
-import io.anabranch.protocol.SwitchRequests.Outcome;
-import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.client.DatabaseClient;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;

@@ -120,7 +120,8 @@ class TwoLendersSimulationTest {
       world.check(!borrowers.isEmpty(), "production's files are seen to be sent");
       // Each leader copies for itself, and only a crash or a follower that overtakes changes it.
       world.check(
-          trouble == Trouble.CRASHED_RECEIVER || borrowers.size() <= borrowers.keySet().size() + overtakings,
+          trouble == Trouble.CRASHED_RECEIVER
+              || borrowers.size() <= borrowers.keySet().size() + overtakings,
           "production sends a shard's tables to one replica, and to one that overtakes it",
           borrowers);
     }
