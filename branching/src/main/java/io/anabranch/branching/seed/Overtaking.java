@@ -1,6 +1,5 @@
 package io.anabranch.branching.seed;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Copies;
@@ -76,7 +75,7 @@ final class Overtaking {
     if (moving.size() != 1) {
       return false;
     }
-    var leader = Iterables.getOnlyElement(moving.entrySet());
+    var leader = moving.entrySet().iterator().next();
     if (copies.timeFor(bytesTotal, sinceNanos).filter(leader.getValue()::isFarBehind).isEmpty()
         || !copies.beginAlone(this)) {
       return false;
