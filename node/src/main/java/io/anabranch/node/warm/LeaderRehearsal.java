@@ -66,7 +66,7 @@ final class LeaderRehearsal {
   /** Does what a busy shard's new leader does in its first second. */
   void takeOver() {
     statements.crowd(stage.scheduler(), stage::handOver);
-    var moments = new MomentMaker(catalog, stage.scheduler());
+    var moments = new MomentMaker(catalog.router(), stage.scheduler());
     moments.begin();
     statements.singleRows();
     moments.takeSealed();
