@@ -66,5 +66,8 @@ A third run of each timed out while the host withheld the processors.
 | backfill from the row | 290, 720; 25, 23 | 6,400, 9,200; 30, 24 |
 | backfill from another table | 470, 1,050; 15, 9 | 1,700, 2,800; 17, 13 |
 
+On ten crowded cores, runs of 20 s gave 11,000 and 12,200 rows a second beside 18,700 and 19,700 for plain updates, at the same p99 of 22 to 25 ms. A join gave 1,950.
+So 30,000 was never seen. A batch still spends about half as long on its place, its checks and its commit as on its write, and rests for that too.
+
 The gain of the values by key was not timed apart from that of the ranges. A join still locks 256 rows a round trip, and the gateway handles each of its rows several times.
 Larger batches of locks were not tried, since across shards a batch starts over when any of its rows is busy.
