@@ -7,6 +7,7 @@ import io.anabranch.branching.seed.SeedRequests.Answer;
 import io.anabranch.net.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -28,7 +29,7 @@ final class Overtaking {
   /** If it has had no more bytes than the leader by then, the lender is what is slow. */
   private static final long TRIAL_NANOS = Duration.ofSeconds(4).toNanos();
 
-  private record Start(NodeId leader, long nanos, long ownBytes, long leadersBytes) {}
+  private record Start(NodeId leader, long nanos, long ownBytes) {}
 
   /** A peer's copy, from its first bytes on. */
   private final class PeersCopy {
@@ -82,22 +83,37 @@ final class Overtaking {
     }
     start =
         new Start(
-            leader.getKey(), scheduler.nanos(), ownBytes.getAsLong(), leader.getValue().bytes);
+            leader.getKey(), scheduler.nanos(), ownBytes.getAsLong());
     tried = true;
     return true;
   }
 
-  /** Takes later answers, and returns whether the copy only takes from what the leader gets. */
-  synchronized boolean hinders(Map<NodeId, Answer> answers) {
+  /**
+   * Takes later answers, and returns whether the copy only takes from what another gets: the
+   * leader, or a follower that began at the same moment and whose turn comes first.
+   */
+  synchronized boolean hinders(Map<NodeId, Answer> answers, List<NodeId> before) {
     if (answers.values().stream().anyMatch(Answer::hasRows)) {
       end();
     }
-    Answer leader = start == null ? null : answers.get(start.leader());
-    return start != null
-        && leader != null
-        && !hasAllBytes(leader)
-        && scheduler.nanos() - start.nanos() >= TRIAL_NANOS
-        && ownBytes.getAsLong() - start.ownBytes() <= leader.bytesCopied() - start.leadersBytes();
+    Start since = start;
+    if (since == null) {
+      return false;
+    }
+    Answer leader = answers.get(since.leader());
+    return before.stream()
+            .anyMatch(peer -> !peer.equals(since.leader()) && gained(peer, answers) > 0)
+        || (leader != null
+            && !hasAllBytes(leader)
+            && scheduler.nanos() - since.nanos() >= TRIAL_NANOS
+            && ownBytes.getAsLong() - since.ownBytes() <= gained(since.leader(), answers));
+  }
+
+  /** Returns how many bytes a peer has had since this copy began. */
+  private long gained(NodeId peer, Map<NodeId, Answer> answers) {
+    Answer now = answers.get(peer);
+    PeersCopy then = copiesOfPeers.get(peer);
+    return now == null ? 0 : now.bytesCopied() - (then == null ? 0 : then.bytes);
   }
 
   /** Returns whether the shard may be waiting for this copy. */

@@ -507,7 +507,7 @@ final class SeedCopy {
     peers
         .ask(new SeedRequests.Seek(seed.generation()))
         .thenAccept(answers -> {
-          if (SeedSources.isDeleted(answers) || overtaking.hinders(answers)) {
+          if (SeedSources.isDeleted(answers) || overtaking.hinders(answers, peers.before())) {
             running.cancel(false);
           } else if (!running.isDone()) {
             noteHolders(answers);
