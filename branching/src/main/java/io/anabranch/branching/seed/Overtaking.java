@@ -81,9 +81,7 @@ final class Overtaking {
         || !copies.beginAlone(this)) {
       return false;
     }
-    start =
-        new Start(
-            leader.getKey(), scheduler.nanos(), ownBytes.getAsLong());
+    start = new Start(leader.getKey(), scheduler.nanos(), ownBytes.getAsLong());
     tried = true;
     return true;
   }

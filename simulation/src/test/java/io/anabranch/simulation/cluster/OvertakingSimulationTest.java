@@ -43,6 +43,7 @@ class OvertakingSimulationTest {
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
+      world.priceEveryPieceAs(16_000);
       try (var cluster = Cluster.moving(world, new LogRetention(1 << 30, Duration.ofDays(1)), 3)) {
         world.run(Duration.ofMinutes(15), director -> new Play(world, cluster, director).run());
       }
@@ -57,6 +58,7 @@ class OvertakingSimulationTest {
     private final Trouble trouble;
     private final List<Machine> lenders = new ArrayList<>();
     private final List<Machine> overtakers = new ArrayList<>();
+    private List<Machine> leaving = List.of();
     private boolean recovered;
 
     Play(World world, Cluster cluster, SimulatedProcess director) {
@@ -104,7 +106,8 @@ class OvertakingSimulationTest {
       var now = new Messages.WaitFor(client.positions());
       client.callUntil(Endpoint.WAIT, Developer.CHANGED, now, Messages.Waited::reached);
       archives.audit();
-      while (!branchMachines().allMatch(Play::hasEverything)) {
+      // A machine still lists the replicas that it has closed.
+      while (!branchMachines().allMatch(each -> leaving.contains(each) || hasEverything(each))) {
         director.sleep(Duration.ofSeconds(1));
       }
       archives.audit();
@@ -152,7 +155,7 @@ class OvertakingSimulationTest {
           client.finish(client.call(Endpoint.MERGE_REVERT, "index", Messages.Revert.PLAIN));
         }
         case MOVE -> {
-          var leaving = List.of(world.pick(List.of(slowMachine(), overtakers.getFirst())));
+          leaving = List.of(world.pick(List.of(slowMachine(), overtakers.getFirst())));
           MoveSimulationTest.apply(
               world, client, director, MoveSimulationTest.file(cluster, 3, leaving));
         }

@@ -58,6 +58,7 @@ class TwoLendersSimulationTest {
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
+      world.priceEveryPieceAs(16_000);
       try (var cluster = Cluster.moving(world, new LogRetention(1 << 30, Duration.ofDays(1)), 3)) {
         world.run(Duration.ofMinutes(10), director -> new Play(world, cluster, director).run());
       }
