@@ -14,7 +14,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { LANES = 16, LATENCY = 1000000, NANOS_A_BYTE = 4 };
+enum { LANES = 16, LATENCY = 1000000 * SLOWER, NANOS_A_BYTE = 4 * SLOWER };
 
 /* The file $COLD_DISKS/NODE, which a node shares with its worker and with the script. */
 static struct disk {
