@@ -44,6 +44,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [admission](admission.md) | A saturated shard refuses new work |
 | [brake](brake.md) | A brake for all background work |
 | [prompt-or-thrifty](prompt-or-thrifty.md) | Prompt where processors are idle |
+| [a-cold-cycle](a-cold-cycle.md) | A cold shard's disk gets its background work in small requests |
 | [no-disk-on-the-loop](no-disk-on-the-loop.md) | A miss is fetched elsewhere, and the row starts afresh |
 | [scan-priorities](scan-priorities.md) | Scans take turns by kind |
 | [what-holds-a-write](what-holds-a-write.md) | What holds a write |

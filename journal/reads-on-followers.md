@@ -52,6 +52,9 @@ Our first runs were void: pgbench's two threads took seconds to prepare their st
 `ClusterSimulationTest` passed 15 seeds with sharing always on, and the checker's short run passed with it on for two nodes of three, as it now always is. `FollowerReadsSimulationTest` passed 24 seeds. Of three planted bugs it caught two in each of three seeds: reading before the answer's index is applied, and ignoring prepared transactions.
 It **missed** the third in six seeds: a leader that answers before it has applied. A write also looks at rows that are not yet applied, so that rule may be needless. It stays, since we did not prove that of every request.
 
+Later, `SharedReadsSimulationTest` checked that rule itself, on the log alone, and caught the third bug in the first four seeds. No client's view has shown it, even with slow disks and lone writes, so it may still be needless.
+The cluster's test got moves, a revert and slow disks. It had counted followers' reads only in its first half second, since the faults took over its listener; it now counts them after each swap and after the revert.
+
 ## Not done
 
 - A leader with a cold cache does not share for that reason. Giving each follower its own keys would triple the cache, and was not tried.

@@ -36,7 +36,7 @@ public final class DirectFile implements AutoCloseable {
   /** Reads some bytes from any offset, as {@link FileChannel#read(ByteBuffer, long)} does. */
   public int read(ByteBuffer into, long offset) throws IOException {
     int before = Math.floorMod(offset, PAGE_BYTES);
-    int pages = Math.ceilDiv(Math.min(before + into.remaining(), TRANSFER_BYTES), PAGE_BYTES);
+    int pages = Math.ceilDiv(transferable(before + into.remaining()), PAGE_BYTES);
     ByteBuffer aligned = ALIGNED.get().clear().limit(pages * PAGE_BYTES);
     int count = Math.min(channel.read(aligned, offset - before) - before, into.remaining());
     if (count <= 0) {
@@ -49,7 +49,7 @@ public final class DirectFile implements AutoCloseable {
   /** Writes whole pages. They reach the disk, but are durable only once the file is synced. */
   public void write(ByteBuffer pages, long offset) throws IOException {
     while (pages.hasRemaining()) {
-      int count = Math.min(pages.remaining(), TRANSFER_BYTES);
+      int count = transferable(pages.remaining());
       ByteBuffer piece = pages.slice(pages.position(), count);
       ByteBuffer aligned =
           piece.isDirect() && piece.alignmentOffset(0, PAGE_BYTES) == 0
@@ -59,6 +59,10 @@ public final class DirectFile implements AutoCloseable {
       pages.position(pages.position() + written);
       offset += written;
     }
+  }
+
+  private static int transferable(int bytes) {
+    return QuietDisk.requestBytes(Math.min(bytes, TRANSFER_BYTES));
   }
 
   @Override

@@ -14,6 +14,11 @@ public final class QuietDisk {
   /** The most that a caller should write between two syncs. */
   public static final int PIECE_BYTES = 512 << 10;
 
+  /** Two of these in each millisecond keep a disk of 250 MB/s busy, and make no queue. */
+  private static final int SMALL_REQUEST_BYTES = 128 << 10;
+
+  private static volatile boolean shared;
+
   private static final Semaphore TURNS = new Semaphore(2, true);
 
   /** Gives the disk one piece, and waits for nothing else. */
@@ -22,6 +27,23 @@ public final class QuietDisk {
   }
 
   private QuietDisk() {}
+
+  /**
+   * Says whether clients' reads go to the disk too. A write then waits for it several times over, so
+   * pieces go in small requests, which costs the processor more (journal/a-cold-cycle.md).
+   */
+  public static void setShared(boolean withClients) {
+    shared = withClients;
+  }
+
+  public static boolean isShared() {
+    return shared;
+  }
+
+  /** Returns how many of so many bytes the disk may be given at once. */
+  static int requestBytes(int wanted) {
+    return shared ? Math.min(wanted, SMALL_REQUEST_BYTES) : wanted;
+  }
 
   /** Sends a file's unsynced data to the disk, once it is this caller's turn. */
   public static void sync(FileChannel file) throws IOException {

@@ -15,6 +15,7 @@ import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftOpener;
 import io.anabranch.raft.RaftStatus;
+import io.anabranch.shard.commit.WriteTimes;
 import io.anabranch.shard.leader.LeaderEndpoints;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
@@ -280,7 +281,7 @@ public final class ShardServer implements AutoCloseable {
             group,
             PeerRequests.WriteTimes.class,
             peers,
-            (_, times) -> replica.scheduler().budget().wrote(times.commits())));
+            (_, times) -> WriteTimes.hear(replica, times.commits())));
     registrations.add(
         transport.receive(
             group,

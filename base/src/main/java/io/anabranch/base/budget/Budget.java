@@ -1,5 +1,6 @@
 package io.anabranch.base.budget;
 
+import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,7 @@ public final class Budget {
   private final AtomicReference<Commits> commits = new AtomicReference<>(Commits.NONE);
   private volatile Consumer<Commits> listener = _ -> {};
   private volatile long writtenAt;
+  private volatile long coldAt;
   private volatile long workedAt;
   private volatile long starvedAt;
   private volatile double granted;
@@ -77,6 +79,7 @@ public final class Budget {
   // The rest belongs to the chain of timers.
   private long steppedAt;
   private long stepsWithoutWork;
+  private boolean sharesDisk;
 
   private Budget(
       Scheduler scheduler,
@@ -90,6 +93,7 @@ public final class Budget {
     granted = processors;
     steppedAt = scheduler.nanos();
     writtenAt = steppedAt - WRITES_REMEMBERED_NANOS;
+    coldAt = writtenAt;
     workedAt = steppedAt - CALM_NANOS;
     starvedAt = steppedAt - STARVED_NANOS;
     askedToGiveWayAt = steppedAt - NOTICE_NANOS;
@@ -243,6 +247,11 @@ public final class Budget {
     commits.accumulateAndGet(latest, Commits::plus);
   }
 
+  /** Hears that a replica of such a shard reads its rows from this node's disk. */
+  public void readsFromDisk() {
+    coldAt = scheduler.nanos();
+  }
+
   /** Sets who hears of the commits of each step that had any. */
   public void onWrites(Consumer<Commits> listener) {
     this.listener = listener;
@@ -280,6 +289,10 @@ public final class Budget {
     double used = shares.measure(now - steppedAt);
     steppedAt = now;
     boolean guarding = hasWrites(now);
+    if (sharesDisk != (now - coldAt < WRITES_REMEMBERED_NANOS)) {
+      sharesDisk = !sharesDisk;
+      QuietDisk.setShared(sharesDisk);
+    }
     boolean workerRuns = isRecent(workerRanAt);
     if (workerRuns || used > brake.pace() * Shares.floor(Priority.HOUSEKEEPING) / 2) {
       workedAt = now;

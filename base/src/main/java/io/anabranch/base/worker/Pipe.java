@@ -23,7 +23,7 @@ final class Pipe {
 
   /** The share of the time in which tasks may work, from now on. */
   @WireTag(0x6e41b7)
-  record Pace(int percent) implements Call {}
+  record Pace(int percent, boolean sharesDisk) implements Call {}
 
   /** From the worker. */
   sealed interface Reply {}

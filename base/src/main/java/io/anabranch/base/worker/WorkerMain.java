@@ -2,6 +2,7 @@ package io.anabranch.base.worker;
 
 import com.google.common.util.concurrent.UncaughtExceptionHandlers;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.base.version.Release;
@@ -73,7 +74,10 @@ final class WorkerMain {
           threads.execute(() -> send(outcome(run)));
         }
         case Pipe.Stop stop -> wanted.remove(stop.id());
-        case Pipe.Pace pace -> pacePercent = pace.percent();
+        case Pipe.Pace pace -> {
+          pacePercent = pace.percent();
+          QuietDisk.setShared(pace.sharesDisk());
+        }
       }
     }
   }

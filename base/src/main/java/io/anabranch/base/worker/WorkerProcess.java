@@ -1,6 +1,7 @@
 package io.anabranch.base.worker;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Folders;
@@ -46,7 +47,7 @@ final class WorkerProcess implements AutoCloseable {
   private final BlockingQueue<Pipe.Call> calls = new LinkedBlockingQueue<>();
   private final AtomicLong ids = new AtomicLong();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private int pacePercent = 100;
+  private Pipe.Pace told = new Pipe.Pace(100, false);
   private volatile long processorNanos;
   private volatile boolean answered;
   private volatile long heardAt = System.nanoTime();
@@ -73,19 +74,19 @@ final class WorkerProcess implements AutoCloseable {
     return processorNanos;
   }
 
-  /** Has its tasks work for only this share of the time. */
+  /** Has its tasks work for only this share of the time, and use the disk as the node does. */
   synchronized void setPace(double pace) {
-    int percent = (int) Math.ceil(100 * pace);
-    if (percent != pacePercent) {
+    var next = new Pipe.Pace((int) Math.ceil(100 * pace), QuietDisk.isShared());
+    if (!next.equals(told)) {
       // A process that does not read must not make the queue grow.
-      calls.remove(new Pipe.Pace(pacePercent));
-      calls.add(new Pipe.Pace(percent));
-      pacePercent = percent;
+      calls.remove(told);
+      calls.add(next);
+      told = next;
     }
   }
 
   synchronized double pace() {
-    return pacePercent / 100.0;
+    return told.percent() / 100.0;
   }
 
   long heardAt() {

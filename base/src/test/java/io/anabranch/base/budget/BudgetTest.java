@@ -12,6 +12,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import io.anabranch.base.Caching;
+import io.anabranch.base.DirectFile;
+import io.anabranch.base.QuietDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Random;
 
 /** Runs budgets on a model of a machine of eight processors, whose writes feel its builders. */
 class BudgetTest {
@@ -383,6 +394,26 @@ class BudgetTest {
     writing = false;
     run(4);
     assertThat(work.processorsOver(1)).isCloseTo(8, within(0.01));
+  }
+
+  @Test
+  void filesGoWholeInSmallRequestsWhileClientsReadFromTheDisk(@TempDir Path folder)
+      throws IOException {
+    Path path = Files.write(folder.resolve("file"), new byte[1]);
+    assumeTrue(Caching.of(0, path) != Caching.CACHED);
+    var bytes = new byte[QuietDisk.PIECE_BYTES];
+    new Random(1).nextBytes(bytes);
+    budget.readsFromDisk();
+    run(1);
+    try (var out = DirectFile.open(path, StandardOpenOption.WRITE);
+        var in = DirectFile.open(path, StandardOpenOption.READ)) {
+      QuietDisk.write(out, ByteBuffer.wrap(bytes), 0);
+      int small = in.read(ByteBuffer.allocate(bytes.length), 100);
+      run(3);
+      assertThat(small).isBetween(1, 128 << 10);
+      assertThat(in.read(ByteBuffer.allocate(bytes.length), 0)).isEqualTo(bytes.length);
+    }
+    assertThat(path).hasBinaryContent(bytes);
   }
 
   private Budget startBudget() {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.commit;
 
+import io.anabranch.base.budget.Budget;
 import io.anabranch.base.budget.Commits;
 import io.anabranch.shard.state.DatabaseSwitches;
 import io.anabranch.shard.term.LocalShard;
@@ -40,10 +41,7 @@ public final class WriteTimes {
     }
     LocalShard shard = term.shard();
     boolean undisturbed = !building();
-    shard
-        .scheduler()
-        .budget()
-        .wrote(new Commits(count, nanos, slowestNanos, undisturbed, /* ledHere= */ true));
+    hear(shard, new Commits(count, nanos, slowestNanos, undisturbed, /* ledHere= */ true));
     var report =
         new PeerRequests.WriteTimes(
             new Commits(count, nanos, slowestNanos, undisturbed, /* ledHere= */ false));
@@ -52,6 +50,15 @@ public final class WriteTimes {
     slowestNanos = 0;
     ticks = 0;
     shard.peers().forEach(peer -> shard.transport().send(peer, shard.shard(), report));
+  }
+
+  /** Tells one replica's node. Any thread. */
+  public static void hear(LocalShard shard, Commits commits) {
+    Budget budget = shard.scheduler().budget();
+    budget.wrote(commits);
+    if (shard.isCold()) {
+      budget.readsFromDisk();
+    }
   }
 
   /** Followers may be building for a switch while the leader is not. */
