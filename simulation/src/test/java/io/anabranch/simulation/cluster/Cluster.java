@@ -129,6 +129,12 @@ public final class Cluster implements AutoCloseable {
         world, retention, false, FeedBudget.DEFAULT, replicas, true, rebuildAfter, 0);
   }
 
+  /** Returns one of three replicas whose stores have so many reads in memory, or with 0 all. */
+  static Cluster movingCold(World world, LogRetention retention, int heldReads) {
+    return new Cluster(
+        world, retention, false, FeedBudget.DEFAULT, 3, true, Duration.ofSeconds(10), heldReads);
+  }
+
   private Cluster(
       World world,
       LogRetention retention,

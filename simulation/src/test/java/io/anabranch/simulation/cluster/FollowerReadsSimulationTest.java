@@ -2,9 +2,12 @@ package io.anabranch.simulation.cluster;
 
 import static java.util.stream.Collectors.joining;
 
+import io.anabranch.api.Endpoint;
+import io.anabranch.api.Messages;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.gateway.frontend.SqlConnection;
 import io.anabranch.net.NodeKind;
+import io.anabranch.protocol.sql.StatementRequests.FollowerAnswer;
 import io.anabranch.raft.ReadSharing;
 import io.anabranch.simulation.Seeds;
 import io.anabranch.simulation.SimulatedProcess;
@@ -16,24 +19,34 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Followers serve all the reads that they can, under faults and swaps. Each count is kept in four
- * rows: two for each of two owners, who are often on different shards. A transaction raises all.
+ * Followers serve all the reads that they can, under faults, swaps, a revert and moves, often from
+ * slow disks. A count is kept in two rows for each of its owners. An even one has two owners, often
+ * on different shards, and a transaction raises all. An odd one has one, and a lone write does.
  */
 class FollowerReadsSimulationTest {
   private static final LogRetention RETENTION = new LogRetention(1 << 30, Duration.ofDays(1));
-  private static final int COUNTS = 5;
+  private static final int COUNTS = 6;
   private static final int WRITERS = 3;
   private static final int READERS = 6;
 
   @Test
   void noReadIsStaleOrTornAndNoWriteMissesWhatWasRead() {
-    Seeds.runInForks(12, Scenario.class, "swap", "read on a follower");
+    Seeds.runInForks(
+        12,
+        Scenario.class,
+        "move",
+        "follower's read before a swap",
+        "follower's read after a swap",
+        "follower's read after a revert");
   }
 
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
-      try (var cluster = Cluster.sometimesBuildingAhead(world, RETENTION)) {
+      try (var cluster =
+          world.seed() % 3 == 0
+              ? Cluster.sometimesBuildingAhead(world, RETENTION)
+              : Cluster.movingCold(world, RETENTION, world.pick(List.of(0, 3, 16)))) {
         cluster.machines().forEach(machine -> machine.readSharing = ReadSharing.ALWAYS);
         world.run(Duration.ofMinutes(10), director -> new Race(world, cluster, director).run());
       }
@@ -50,6 +63,7 @@ class FollowerReadsSimulationTest {
     /** The highest value that any client has been told of. */
     private final int[] known = new int[COUNTS];
 
+    private String stage = "before a swap";
     private int running;
     private boolean stopped;
 
@@ -71,7 +85,7 @@ class FollowerReadsSimulationTest {
           cluster.machines().stream()
               .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
               .toList();
-      production.forEach(machine -> machine.onFailpoint((_, step) -> countRead(step)));
+      cluster.network.listen((_, _, _, answer) -> countRead(answer));
       IntStream.range(0, WRITERS).forEach(_ -> repeat(this::write));
       IntStream.range(0, READERS).forEach(_ -> repeat(this::read));
       director.sleep(Duration.ofMillis(500));
@@ -79,14 +93,17 @@ class FollowerReadsSimulationTest {
       var faults =
           new Faults(world, cluster, world.chance(0.75) ? Exposure.ALL : Exposure.HANDOVERS);
       director.launch("faults", () -> faults.run(director, Duration.ofSeconds(12)));
+      var moved = director.spawn("operator", () -> world.seed() % 3 != 0 && drain(production));
       for (String type : List.of("bigint", "numeric")) {
-        for (int i = 0; i < 4; i++) {
-          upset(world.pick(production));
-          director.sleep(world.between(Duration.ofMillis(300), Duration.ofMillis(1500)));
-        }
+        upsetSeveral(production);
         client.merge("to-" + type, "ALTER TABLE counts ALTER n TYPE " + type);
-        world.count("swap");
+        stage = "after a swap";
       }
+      upsetSeveral(production);
+      client.finish(client.call(Endpoint.MERGE_REVERT, "to-numeric", Messages.Revert.PLAIN));
+      stage = "after a revert";
+      upsetSeveral(production);
+      director.await(moved);
       faults.stop();
       stopped = true;
       while (running > 0) {
@@ -94,15 +111,35 @@ class FollowerReadsSimulationTest {
       }
     }
 
-    private void countRead(String step) {
-      if (step.equals("read.follower")) {
-        world.count("read on a follower");
+    private void countRead(Object answer) {
+      if (answer instanceof FollowerAnswer read && read.whole() != null) {
+        world.count("follower's read " + stage);
       }
     }
 
-    /** A node that gateways still reach loses its peers, or its loop falls behind its log. */
+    private boolean drain(List<Machine> production) {
+      for (List<Machine> without : List.of(List.of(world.pick(production)), List.<Machine>of())) {
+        director.sleep(world.between(Duration.ofMillis(500), Duration.ofSeconds(8)));
+        MoveSimulationTest.apply(
+            world, client, director, MoveSimulationTest.file(cluster, 3, without));
+      }
+      return true;
+    }
+
+    private void upsetSeveral(List<Machine> production) {
+      for (int i = 0; i < 4; i++) {
+        upset(world.pick(production));
+        director.sleep(world.between(Duration.ofMillis(300), Duration.ofMillis(1500)));
+      }
+    }
+
+    /**
+     * A node that gateways still reach loses its peers, or its loop or its disk falls behind its
+     * log. Its reads then end in any order.
+     */
     private void upset(Machine victim) {
       Duration length = world.between(Duration.ofMillis(200), Duration.ofMillis(1200));
+      victim.process().slowReads(Duration.ofMillis(world.pick(List.of(1, 10, 80))));
       if (world.chance(0.5)) {
         List<?> peers = cluster.shardNodes().stream().map(node -> node.id).toList();
         cluster.network.cut(
@@ -141,6 +178,10 @@ class FollowerReadsSimulationTest {
       int least = known[count] + 1;
       sent[count]++;
       String raise = "UPDATE counts SET n = n + 1 WHERE owner = %d RETURNING n";
+      if (owners(count) == 1) {
+        saw(count, least, 2, connection.run(raise.formatted(2 * count)));
+        return;
+      }
       connection.run("BEGIN");
       List<List<String>> rows = connection.run(raise.formatted(2 * count));
       connection.run(raise.formatted(2 * count + 1));
@@ -148,13 +189,17 @@ class FollowerReadsSimulationTest {
       saw(count, least, 2, rows);
     }
 
+    private static int owners(int count) {
+      return 2 - count % 2;
+    }
+
     /** Later reads begin the moment that one ends, and so race the commit that it has shown. */
     private void read(SqlConnection connection) {
       int count = world.random().nextInt(COUNTS);
       for (int i = 0; i < 3; i++) {
-        int owner = 2 * count + world.random().nextInt(2);
+        int owner = 2 * count + world.random().nextInt(owners(count));
         int least = known[count];
-        int kind = world.random().nextInt(9);
+        int kind = world.random().nextInt(11);
         String query =
             switch (kind) {
               case 0, 1 -> "SELECT n FROM counts WHERE owner = %d AND id = 0";
@@ -163,9 +208,13 @@ class FollowerReadsSimulationTest {
               case 6, 7 ->
                   "SELECT b.n FROM counts a JOIN counts b ON b.owner = a.owner AND b.n = a.n"
                       + " WHERE a.owner = %d AND a.id = 0";
+              case 8 ->
+                  "SELECT n FROM counts WHERE id = 0 AND owner IN (%d, %d)"
+                      .formatted(2 * count, 2 * count + owners(count) - 1);
               default -> "UPDATE counts SET n = n WHERE owner = %d AND n >= %d RETURNING n";
             };
-        saw(count, least, kind < 2 ? 1 : 2, connection.run(query.formatted(owner, least)));
+        int rows = kind < 2 ? 1 : kind == 8 ? owners(count) : 2;
+        saw(count, least, rows, connection.run(query.formatted(owner, least)));
       }
     }
 
