@@ -29,8 +29,8 @@ public final class QuietDisk {
   private QuietDisk() {}
 
   /**
-   * Says whether clients' reads go to the disk too. A write then waits for it several times over, so
-   * pieces go in small requests, which costs the processor more (journal/a-cold-cycle.md).
+   * Says whether clients' reads go to the disk too. A write then waits for it several times over,
+   * so pieces go in small requests, which costs the processor more (journal/a-cold-cycle.md).
    */
   public static void setShared(boolean withClients) {
     shared = withClients;

@@ -2,8 +2,8 @@ package io.anabranch.base.worker;
 
 import com.google.common.util.concurrent.UncaughtExceptionHandlers;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Wire;
 import io.anabranch.base.version.Release;
 import java.io.FileDescriptor;

@@ -1,10 +1,10 @@
 package io.anabranch.base.worker;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Folders;
+import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Wire;
 import java.io.IOException;
 import java.nio.file.Files;

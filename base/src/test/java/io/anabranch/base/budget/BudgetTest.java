@@ -5,15 +5,8 @@ import static io.anabranch.base.budget.Priority.BEHIND;
 import static io.anabranch.base.budget.Priority.HOUSEKEEPING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.function.DoubleUnaryOperator;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.anabranch.base.Caching;
 import io.anabranch.base.DirectFile;
 import io.anabranch.base.QuietDisk;
@@ -22,7 +15,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
+import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs budgets on a model of a machine of eight processors, whose writes feel its builders. */
 class BudgetTest {
