@@ -17,10 +17,13 @@ final class Traffic {
   /** A client deletes its oldest entry once it has this many. */
   private static final int ENTRIES_KEPT = 50;
 
+  private static final int UPDATES_FOR_A_READ_BACK = 3;
+
   private final Client client;
   private final LongSupplier accounts;
   private final RandomGenerator random;
   private final Deque<EntryKey> entries = new ArrayDeque<>();
+  private long updates;
 
   private record EntryKey(long account, long write) {}
 
@@ -33,7 +36,11 @@ final class Traffic {
   void step() {
     int choice = random.nextInt(100);
     if (choice < 50) {
-      update();
+      long account = update();
+      // A follower that answered too soon would show it only in the moment after a write.
+      if (++updates % UPDATES_FOR_A_READ_BACK == 0) {
+        client.read(account);
+      }
     } else if (choice < 75) {
       transfer(0);
     } else {
@@ -41,8 +48,11 @@ final class Traffic {
     }
   }
 
-  void update() {
-    client.write(List.of(new Leg(accounts.getAsLong(), 0, amount(), false, 0)), 0);
+  /** Returns the account. */
+  long update() {
+    long account = accounts.getAsLong();
+    client.write(List.of(new Leg(account, 0, amount(), false, 0)), 0);
+    return account;
   }
 
   /**
