@@ -57,6 +57,6 @@ The cluster's test got moves, a revert and slow disks. It had counted followers'
 
 ## Not done
 
-- A leader with a cold cache does not share for that reason. Giving each follower its own keys would triple the cache, and was not tried.
+- Giving each follower its own keys would double what a [cold shard](a-cold-cycle.md) caches, and was not tried.
 - Branches do not share. Their followers may lack the seed.
 - Gateways do not prefer a follower in their own zone.

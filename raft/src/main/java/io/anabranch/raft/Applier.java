@@ -99,6 +99,10 @@ final class Applier<R> {
     blockedTicks = loop.blocked() || workingAhead || hangs ? blockedTicks + 1 : 0;
   }
 
+  boolean isCold() {
+    return machine.isCold();
+  }
+
   long readDelayNanos() {
     return machine.readDelayNanos();
   }

@@ -2,7 +2,7 @@ package io.anabranch.raft;
 
 /** When a leader shares its reads with its followers (journal/reads-on-followers.md). */
 public enum ReadSharing {
-  /** While they are many and its processors are scarce. Otherwise sharing only adds work. */
+  /** While they are many, and go to the disk or lack processors. Otherwise it only adds work. */
   UNDER_LOAD,
   /** For tests, whose loads are too light for that. */
   ALWAYS,

@@ -48,11 +48,13 @@ final class SharedReads {
   void tick(List<Pipeline> voters, boolean hasProcessorsToSpare) {
     readsASecond += (readsInTick * Ticks.SECOND - readsASecond) / TICKS_AVERAGED;
     readsInTick = 0;
-    // Sharing frees processors, so only the rate can end it.
+    // Reads from the disk fill the loop and the disk, which writes need, long before the machine.
+    boolean strained = !hasProcessorsToSpare || replica.applier.isCold();
+    // Sharing relieves it, so only the rate can end that.
     loaded =
         loaded
             ? readsASecond > READS_A_SECOND_TO_STOP
-            : readsASecond > READS_A_SECOND_TO_START && !hasProcessorsToSpare;
+            : readsASecond > READS_A_SECOND_TO_START && strained;
     boolean wanted =
         switch (replica.config.tuning().readSharing()) {
           case UNDER_LOAD -> loaded;

@@ -76,6 +76,11 @@ public interface StateMachine<R> {
     public static final Backlog NONE = new Backlog(0, 0);
   }
 
+  /** Returns whether its reads go to the disk just now. Any thread. */
+  default boolean isCold() {
+    return false;
+  }
+
   /** Any thread, and often. */
   default Backlog backlog() {
     return Backlog.NONE;

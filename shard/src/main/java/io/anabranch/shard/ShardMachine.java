@@ -112,6 +112,11 @@ final class ShardMachine implements StateMachine<Long> {
   }
 
   @Override
+  public boolean isCold() {
+    return replica.isCold();
+  }
+
+  @Override
   public long readDelayNanos() {
     return replica.store().reads().delayNanos();
   }

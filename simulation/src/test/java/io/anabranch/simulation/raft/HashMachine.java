@@ -49,6 +49,8 @@ final class HashMachine implements StateMachine<Long> {
   /** It applies nothing, as one that first has to copy its data. */
   boolean lacksData;
 
+  boolean cold;
+
   HashMachine(World world, History history, Member member, SimulatedProcess process) {
     this.world = world;
     this.history = history;
@@ -139,6 +141,11 @@ final class HashMachine implements StateMachine<Long> {
           stalled = false;
           group.resume();
         });
+  }
+
+  @Override
+  public boolean isCold() {
+    return cold;
   }
 
   @Override

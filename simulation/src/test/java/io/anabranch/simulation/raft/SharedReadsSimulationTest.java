@@ -1,6 +1,7 @@
 package io.anabranch.simulation.raft;
 
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Followers read all the time, while any replica falls behind, is cut off, pauses or restarts. */
@@ -21,6 +22,28 @@ class SharedReadsSimulationTest {
           group.takesWrites();
         },
         "read on a follower");
+  }
+
+  @Test
+  void aLeaderWithIdleProcessorsSharesManyReadsOnlyIfTheyGoToItsDisk() {
+    Group.runWithRoom(
+        3,
+        64,
+        group -> {
+          Member leader = group.calmLeader();
+          group.world.check(!sharesUnderLoad(group, leader), "a warm leader keeps its reads");
+          leader.machine.cold = true;
+          group.world.check(sharesUnderLoad(group, leader), "a cold leader shares its reads");
+        });
+  }
+
+  private static boolean sharesUnderLoad(Group group, Member leader) {
+    for (int i = 0; i < 20; i++) {
+      leader.process.launch(
+          "reads", () -> IntStream.range(0, 100).forEach(_ -> leader.machine.read()));
+      group.director.sleep(Duration.ofMillis(20));
+    }
+    return !leader.machine.group().readers().isEmpty();
   }
 
   private static void keepReading(Group group, Member member) {
