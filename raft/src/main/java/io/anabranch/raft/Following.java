@@ -60,10 +60,7 @@ final class Following {
 
   void tick() {
     silentTicks++;
-    if (silentTicks < Ticks.ALIVE && replica.transport.isDown(leader, Lane.REPLICATION)) {
-      silentTicks = Ticks.ALIVE;
-      replica.voter.leaderIsDown();
-    }
+    lookForLeadersEnd();
     boolean due =
         ++ticksSincePortCheck >= Ticks.HEARTBEAT
             || Ticks.isBeat(replica.config.self(), replica.scheduler.nanos());
@@ -74,6 +71,14 @@ final class Following {
     }
     reads.tick();
     commitForReads();
+  }
+
+  /** A leader whose process has ended is not waited for, as one that pauses is. */
+  void lookForLeadersEnd() {
+    if (leaderIsAlive() && replica.transport.isDown(leader, Lane.REPLICATION)) {
+      silentTicks = Ticks.ALIVE;
+      replica.voter.losePatience();
+    }
   }
 
   void commit() {

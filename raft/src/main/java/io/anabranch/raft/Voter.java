@@ -38,12 +38,9 @@ final class Voter {
     }
   }
 
-  /**
-   * Skips the wait that tells a lost leader from a paused one. A tick is left, in which the other
-   * followers find out too, and stop defending it.
-   */
-  void leaderIsDown() {
-    electionTicks = Math.max(electionTicks, patience - 2);
+  /** Stands at the next tick, unless it lets a better candidate go first. */
+  void losePatience() {
+    electionTicks = Math.max(electionTicks, patience);
   }
 
   void count(NodeId peer, Vote vote) {
@@ -69,6 +66,10 @@ final class Voter {
     if (replica.roster.members().isAfter(request.membership())) {
       replica.send(candidate, new RaftMessage.NewerMembership(replica.roster.members()));
       return;
+    }
+    Following followed = replica.following();
+    if (followed != null) {
+      followed.lookForLeadersEnd();
     }
     boolean defendsLeader = !request.invited() && (replica.leads() || replica.liveLeader() != null);
     if (!replica.admission.participates() || defendsLeader) {
