@@ -17,6 +17,7 @@ import io.anabranch.net.Witness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,9 @@ public final class SimulatedNetwork {
   private static final Duration SLOWEST = Duration.ofMillis(3);
 
   private static final Duration SLOWEST_RESEND = Duration.ofMillis(30);
+
+  /** A killed process closes its sockets one after another. */
+  private static final Duration SLOWEST_REFUSAL = Duration.ofMillis(60);
 
   private record Link(NodeId from, NodeId to, Lane lane) {}
 
@@ -158,6 +162,7 @@ public final class SimulatedNetwork {
   private final class Endpoint extends ServingTransport {
     final SimulatedProcess process;
     final Supplier<Boolean> resetsConnections = Suppliers.memoize(() -> world.chance(resetChance));
+    final Map<Endpoint, Long> turnedAwayAt = new IdentityHashMap<>();
     long sent;
     long lost;
 
@@ -174,7 +179,10 @@ public final class SimulatedNetwork {
           && target.resetsConnections.get()
           && !isCut(self(), node)
           && !isCut(node, self())
-          && !isPortBlocked(node);
+          && !isPortBlocked(node)
+          && world.nanos()
+              >= turnedAwayAt.computeIfAbsent(
+                  target, _ -> world.nanos() + world.between(FASTEST, SLOWEST_REFUSAL).toNanos());
     }
 
     @Override
