@@ -29,6 +29,7 @@ final class Following {
   private long leaderCommit;
   private boolean beyondLog;
   private boolean outranked;
+  private boolean leaderEnded;
   private int silentTicks;
   private int ticksSincePortCheck;
 
@@ -77,8 +78,13 @@ final class Following {
   void lookForLeadersEnd() {
     if (leaderIsAlive() && replica.transport.isDown(leader, Lane.REPLICATION)) {
       silentTicks = Ticks.ALIVE;
+      leaderEnded = true;
       replica.voter.losePatience();
     }
+  }
+
+  boolean leaderHasJustEnded() {
+    return leaderEnded && silentTicks < Ticks.QUORUM_LOST;
   }
 
   void commit() {
@@ -101,6 +107,7 @@ final class Following {
 
   void append(Append message) {
     silentTicks = 0;
+    leaderEnded = false;
     outranked = message.outranked();
     serial = Math.max(serial, message.serial());
     leaderCommit = Math.max(leaderCommit, message.commit());

@@ -35,6 +35,11 @@ final class Voter {
   void tick() {
     if (++electionTicks >= patience + reluctance()) {
       stand(false);
+      Following following = replica.following();
+      if (following != null && following.leaderHasJustEnded()) {
+        // The others may not know yet, and still defend it.
+        patience = Ticks.HEARTBEAT;
+      }
     }
   }
 
