@@ -13,7 +13,7 @@ We suspected that one tick at which a follower looks slower starts the count for
 | 14:53:25 | Both have built. Both are "slow beside the leader", which has 2 ms |
 | 14:54:18.9 | The lead moves, four minutes and 3 s after the first line |
 
-So a memory that keeps the lead from going back and forth also held a merge. Once only the leader is awaited, any built follower with a delay of under 50 ms now gets the lead. And a tick that says otherwise takes two ticks off the count, as it does for slowness, where it had cleared it.
+So a memory that keeps the lead from going back and forth also held a merge. A built follower is now judged by its present delay, and once only the leader is awaited, any built follower with a delay of under 50 ms now gets the lead. And a tick that says otherwise takes two ticks off the count, as it does for slowness, where it had cleared it.
 
 ## When to move
 
@@ -33,3 +33,14 @@ Those shards were the merge's tail: their replicas took 23, 40 and 58 s; 23, 43 
 | Move once both followers have built | The earlier rule |
 | **Move 3 s after the first has built** | Chosen. A leader that would end at 45 s, beside a follower that ends at 23, ends at about 36. That is computed from the speeds above, and not measured |
 | Move at once | It would gain the tail 1.3 s more, and add handovers to every merge of a few seconds |
+
+## What a handover costs
+
+The old leader's decision and the new one's election were at most 50 ms apart in the 81 moves for a late build. At 15,000 writes a second, most held a lone write for 40 to 160 ms. The bad ones were bad afterwards, for one to three seconds.
+
+| Cores of two, mean of the 44 successors at the peak | Busy | The loop | Readers and timers | The compilers |
+| --- | --- | --- | --- | --- |
+| Its first whole second | 1.42 | 0.25 | 0.20 | 0.11 |
+| Ten seconds later | 1.16 | 0.17 | 0.15 | under 0.02 |
+
+Each successor that we traced with writes of over 400 ms had a full machine, of which the compilers took 0.2 to 0.3 cores and its host as much. So the cost is not in transactions, gateways or the old leader's queue, but in [code that the successor had not run](one-bad-machine.md#a-first-takeover), on a machine with a third to spare.

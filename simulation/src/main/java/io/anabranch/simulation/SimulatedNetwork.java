@@ -17,7 +17,6 @@ import io.anabranch.net.Witness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -162,7 +161,7 @@ public final class SimulatedNetwork {
   private final class Endpoint extends ServingTransport {
     final SimulatedProcess process;
     final Supplier<Boolean> resetsConnections = Suppliers.memoize(() -> world.chance(resetChance));
-    final Map<Endpoint, Long> turnedAwayAt = new IdentityHashMap<>();
+    final Map<Endpoint, Long> turnedAwayAt = new HashMap<>();
     long sent;
     long lost;
 
