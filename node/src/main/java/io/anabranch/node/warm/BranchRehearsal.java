@@ -1,25 +1,20 @@
 package io.anabranch.node.warm;
 
 import com.google.common.base.Preconditions;
-import io.anabranch.model.change.SchemaChange;
-import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests;
-import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.client.ClusterClient;
-import io.anabranch.protocol.client.DatabaseClient;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 
 /**
  * Plays the parts of the catalog and a gateway in a first branch of a stage's table, so that the
- * stage runs the code that a branch node needs until its first answer, and for DDL.
+ * stage runs the code that a branch node needs until its first answer.
  */
 final class BranchRehearsal {
   private static final DatabaseId BRANCH = new DatabaseId(1);
@@ -31,16 +26,9 @@ final class BranchRehearsal {
   /** With so many, the stage's table comes after the seed's head, as a large one does. */
   private static final int ROWS = 2000;
 
-  private static final List<String> MIGRATION =
-      List.of(
-          "DROP INDEX t_id_amount_idx",
-          "ALTER TABLE t ALTER count TYPE bigint, ADD tax bigint GENERATED ALWAYS AS (amount / 5) STORED",
-          "CREATE INDEX ON t (memo, id)");
-
   private final Stage stage;
   private final LeaderRehearsal production;
-  private final Switcher catalog;
-  private final DatabaseClient branch;
+  private final Router catalog;
 
   /** Goes as far as the branch's first answer. */
   BranchRehearsal(Stage stage) {
@@ -48,50 +36,35 @@ final class BranchRehearsal {
     production = new LeaderRehearsal(stage);
     production.load(ROWS);
     Router gateway = stage.openBranchShards();
-    catalog = new Switcher(stage.joinBranchShards(NodeKind.CATALOG), stage.scheduler(), BRANCH);
+    catalog = stage.joinBranchShards(NodeKind.CATALOG);
     askUntil(new BranchRequests.KeepMirror(1, WAIT_MILLIS), BranchRequests.MirrorReport::seeded);
-    production.cut(
-        cut -> catalog.askAll(new BranchRequests.CreateAt(BRANCH, cut, NAME, cut, false)));
+    production.cut(cut -> askAll(new BranchRequests.CreateAt(BRANCH, cut, NAME, cut, false)));
     askUntil(
         new BranchRequests.Await(BRANCH, 0, WAIT_MILLIS),
         report -> report.feeding() != BranchRequests.Feeding.AWAITING_CUT);
-    catalog.askAll(new BranchRequests.Open(BRANCH));
-    catalog.askAll(new ShardRequests.ReadMark(BRANCH));
+    askAll(new BranchRequests.Open(BRANCH));
+    askAll(new ShardRequests.ReadMark(BRANCH));
     askUntil(new BranchRequests.Inspect(), report -> report.mirror().toCome() == null);
     DatabaseId found = gateway.ask(0, new BranchRequests.Resolve(NAME));
-    branch = new ClusterClient(gateway, stage.scheduler()).database(found);
-    new Statements(branch).firstRow();
-  }
-
-  /** Runs a migration. Each step of a real one waits for the slowest node to link its code. */
-  void migrate() {
-    SchemaChange edits = SchemaChange.NONE;
-    for (String ddl : MIGRATION) {
-      Schema schema = branch.refreshSchema();
-      SchemaChange change = production.edit(schema, ddl);
-      edits = edits.then(change);
-      var anchor = new SwitchPlan.Anchor(production.schemaVersion(), edits);
-      long switchId = production.nextId();
-      catalog.askAll(new ShardRequests.ReadCatalogMarks());
-      catalog.arm(switchId, SwitchPlan.edit(schema.version(), change, anchor));
-      catalog.swap(switchId);
-      catalog.askAll(new ShardRequests.Witness(BRANCH, Map.of()));
-      round();
-    }
+    new Statements(new ClusterClient(gateway, stage.scheduler()).database(found)).firstRow();
   }
 
   /** Feeds a few of production's writes. */
   void round() {
     long position = production.write();
-    catalog.router().ask(0, new BranchRequests.Await(BRANCH, position, WAIT_MILLIS));
+    catalog.ask(0, new BranchRequests.Await(BRANCH, position, WAIT_MILLIS));
   }
 
   private <R> void askUntil(Request<R> request, Predicate<R> done) {
     long start = stage.scheduler().nanos();
-    while (!catalog.askAll(request).stream().allMatch(done)) {
+    while (!askAll(request).stream().allMatch(done)) {
       Preconditions.checkState(
           stage.scheduler().nanos() - start < PATIENCE.toNanos(), "the branch did not start");
       stage.scheduler().sleep(PAUSE);
     }
+  }
+
+  private <R> List<R> askAll(Request<R> request) {
+    return stage.scheduler().await(catalog.callAll(request, Router.PATIENCE));
   }
 }

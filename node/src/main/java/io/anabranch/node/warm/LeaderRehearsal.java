@@ -1,14 +1,19 @@
 package io.anabranch.node.warm;
 
+import com.google.common.base.Preconditions;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeKind;
+import io.anabranch.net.Request;
 import io.anabranch.protocol.CutRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.MomentMaker;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.client.DatabaseClient;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
@@ -31,12 +36,15 @@ final class LeaderRehearsal {
           "CREATE TABLE small (id int PRIMARY KEY, v text)",
           "ALTER TABLE small ADD n int, ALTER v SET NOT NULL; CREATE INDEX ON small (n)",
           "DROP TABLE small");
+  private static final long ATTEMPT = 1;
   private static final int BULK_ROWS = 20;
+  private static final int WATCH_MILLIS = 1000;
+  private static final int MOST_WATCHES = 20;
   private static final int CONTENDED_EVERY = 4;
 
   private final Stage stage;
   private final DatabaseClient database;
-  private final Switcher catalog;
+  private final Router catalog;
   private final Router mirror;
   private final AtomicLong ids = new AtomicLong();
   private Statements statements;
@@ -45,9 +53,9 @@ final class LeaderRehearsal {
   LeaderRehearsal(Stage stage) {
     this.stage = stage;
     database = stage.open();
-    catalog = new Switcher(stage.join(NodeKind.CATALOG), stage.scheduler(), DATABASE);
+    catalog = stage.join(NodeKind.CATALOG);
     mirror = stage.join(NodeKind.BRANCH_SHARD);
-    catalog.swap(arm(Statements.TABLE));
+    swap(arm(Statements.TABLE));
     statements = new Statements(database);
   }
 
@@ -58,15 +66,15 @@ final class LeaderRehearsal {
     cut(_ -> {});
     long switchId = arm(CHANGE);
     statements.singleRows();
-    statements.transfer(() -> catalog.swap(switchId));
-    SMALL_CHANGES.forEach(ddl -> catalog.swap(arm(ddl)));
+    statements.transfer(() -> swap(switchId));
+    SMALL_CHANGES.forEach(ddl -> swap(arm(ddl)));
     statements = new Statements(database);
   }
 
   /** Does what a busy shard's new leader does in its first second. */
   void takeOver() {
     statements.crowd(stage.scheduler(), stage::handOver);
-    var moments = new MomentMaker(catalog.router(), stage.scheduler());
+    var moments = new MomentMaker(catalog, stage.scheduler());
     moments.begin();
     statements.singleRows();
     moments.takeSealed();
@@ -85,10 +93,10 @@ final class LeaderRehearsal {
 
   /** Makes a cut, once its id has been announced. */
   void cut(LongConsumer announce) {
-    long cut = nextId();
+    long cut = ids.incrementAndGet();
     announce.accept(cut);
-    catalog.askAll(new CutRequests.Hold(cut));
-    catalog.askAll(new CutRequests.Mark(cut));
+    askAll(new CutRequests.Hold(cut));
+    askAll(new CutRequests.Mark(cut));
   }
 
   void load(int rows) {
@@ -102,28 +110,34 @@ final class LeaderRehearsal {
     return database.session().positions().getFirst();
   }
 
-  /** Returns what some statements make of a schema. */
-  SchemaChange edit(Schema schema, String ddl) {
-    var context = new EditContext(ids::incrementAndGet, Instant.EPOCH, 0);
-    return SchemaEditor.apply(schema, ddl, context).change();
-  }
-
-  long nextId() {
-    return ids.incrementAndGet();
-  }
-
-  long schemaVersion() {
-    return database.refreshSchema().version();
-  }
-
   private long arm(String ddl) {
     Schema schema = database.refreshSchema();
-    SchemaChange change = edit(schema, ddl);
-    long switchId = nextId();
-    catalog.arm(
-        switchId,
+    var context = new EditContext(ids::incrementAndGet, Instant.EPOCH, 0);
+    SchemaChange change = SchemaEditor.apply(schema, ddl, context).change();
+    long switchId = ids.incrementAndGet();
+    SwitchPlan plan =
         new SwitchPlan(schema.version(), change, null)
-            .with(new SwitchPlan.Overlap(switchId, Set.of())));
+            .with(new SwitchPlan.Overlap(switchId, Set.of()));
+    askAll(new SwitchRequests.Begin(DATABASE, switchId, plan));
+    var watch = new SwitchRequests.Watch(DATABASE, switchId, WATCH_MILLIS);
+    for (int watches = 1;
+        askAll(watch).stream().anyMatch(shard -> shard.phase() != Phase.READY);
+        watches++) {
+      Preconditions.checkState(watches < MOST_WATCHES, "the build did not end");
+    }
+    askAll(new SwitchRequests.Arm(DATABASE, switchId, ATTEMPT, 0));
     return switchId;
+  }
+
+  private void swap(long switchId) {
+    Outcome outcome =
+        catalog.ask(
+            SwitchRequests.DECISION_SHARD,
+            new SwitchRequests.Decide(DATABASE, switchId, ATTEMPT, Outcome.COMMIT));
+    askAll(new SwitchRequests.Finish(DATABASE, switchId, ATTEMPT, outcome));
+  }
+
+  private <R> List<R> askAll(Request<R> request) {
+    return stage.scheduler().await(catalog.callAll(request, Router.PATIENCE));
   }
 }

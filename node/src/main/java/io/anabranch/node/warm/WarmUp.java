@@ -90,9 +90,6 @@ public final class WarmUp implements AutoCloseable {
               for (int round = 0; round < BRANCH_ROUNDS && !closed; round++) {
                 rehearsal.round();
               }
-              if (!closed) {
-                rehearsal.migrate();
-              }
               LOG.info("Ready for a first branch");
             });
   }

@@ -72,13 +72,9 @@ class LeaderRehearsalTest {
   @Test
   void goesThroughEveryStepOfAFirstBranch() throws IOException {
     try (var stage = new Stage(folder.resolve("stage"))) {
-      var rehearsal = new BranchRehearsal(stage);
-      rehearsal.round();
-      assertThat(reached).contains("seed.adopted", "cut.marked", "store.joined", "feed.applied");
-      reached.clear();
-      rehearsal.migrate();
+      new BranchRehearsal(stage).round();
     }
-    assertThat(reached).contains("switch.swapped", "build.verified");
+    assertThat(reached).contains("seed.adopted", "cut.marked", "store.joined", "feed.applied");
   }
 
   @Test
