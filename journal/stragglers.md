@@ -38,3 +38,32 @@ It gives up after 4 s if it has had no more bytes than the leader, since the len
 An alter after it gains nothing at exactly half speed, since one machine then builds two indexes. The gain is for machines that are slower than that, which had no bound.
 
 A wrong guess: the first version believed any peer's estimate. On real processes a leader lost an election, and its successor's first second looked so slow that the third replica copied too. A copy is now judged after half of the node's own time.
+
+Another: both followers of one shard began 110 ms apart, and shared the lender. The later in turn now gives way.
+
+## A statement's rounds
+
+At full size the three statements took 1.6, 1.1 and 1.0 s, of which 3.5 s came before the index began. A statement made six rounds over all shards, one commit on the deciding shard and four in the catalog. The catalog now logs each step.
+With three branch nodes of one core, a statement takes 0.25 to 0.4 s, and 1.7 to 2.2 when one of them has a quarter of its core. So each round waits for the slowest machine, most of all to begin and to swap, where every replica plans its trees.
+
+| Option | Verdict |
+| --- | --- |
+| Read each shard's mark as soon as it has swapped | Taken. It leaves five rounds. Not timed |
+| Let the shards note each other's marks after the answer | Not built. It saves one more, but a crash of the catalog would lose them |
+| Begin without asking whether a shard is of another history | Not built. That round is the cheapest, at 6 to 32 ms here |
+| Rehearse a migration on an idle branch node ("Rehearse a migration on an idle branch node") | **Taken out.** With one node at half a core, the three statements' rounds took 697, 888 and 621 ms without it, and 835, 986 and 566 with it, in turn |
+
+**A narrowing and a new index still make two passes,** of 6 and 10.5 s on one machine at full size. The `ALTER` must say whether every row fits before the next statement has named the index.
+In one transaction they could share a pass, if the commit waited for the index. That was not built.
+
+## Measured
+
+No other change here was timed by itself three times. `scripts/three-machines` made these single runs, and checked every row after each.
+
+| Run | Seen |
+| --- | --- |
+| 7 million rows a shard on a quiet machine, one node with 40% of its core | The other two had their seeds after 1.6 and 1.9 s. A follower overtook, got the lead, and was whole after 4.4 s. The runs without overtaking ran out of time and left no figure |
+| 1.8 million rows a shard on a full machine, one node with 20%, before slow followers took snapshots | That node built three tables in 61 to 112 s each. The cycle was settled 110 s after the swap |
+| The same with 35%, afterwards | It took a snapshot in 2.9 s in place of a build, where its own build of that size had taken 24. Settled came 17 s after the swap |
+
+`OvertakingSimulationTest` has a machine that takes ten times as long for a file, and fails without overtaking. Filling from the leader was not timed against filling from production.
