@@ -45,14 +45,14 @@ Those two runs, of 10 million rows, held no write over 209 ms. Their p99 was 2 t
 
 ## Smaller things
 
-Each figure is the leader's processor time for a read, on four cores that it shared with the gateway and the load. They were not run in turn.
+Each figure is the three replicas' processor time for a read, on four cores that they shared with the gateway and the load. One cluster switched between old and new code every 5 s.
 
 | change | before, µs | after, µs |
 | --- | --- | --- |
-| 20 cached rows behind an index that starts like the key are found in one pass, and not by 20 lookups | 167; 159; 170; 167 | 121; 111 |
-| An uncached range closes its cursor on its own thread. The allocator's share of a profile fell from 22% to 14% | 245; 260 | 248; 226 |
+| 20 cached rows behind an index that starts like the key are found in one pass, and not by 20 lookups. Their rate rose from 10,000; 9,800; 9,300 to 13,700; 13,400; 11,100 a second | 193; 183; 195 | 108; 109; 141 |
+| An uncached range closes its cursor on its own thread. The allocator's share of a profile fell from 22% to 14%, but the time's gain is within the noise | 237; 337; 293 | 286; 222; 251 |
 
-The pass goes on only while it meets a wanted row in every few, and only on the loop, where a scan passes no long run of deleted keys. A read by index still costs about 115 µs on the shard and 70 on the gateway, against 36 for PostgreSQL in all. The rest of both profiles is flat.
+The pass goes on only while it meets a wanted row in every few, and only on the loop, where a scan passes no long run of deleted keys. A read by index still costs about 110 µs on the shard and 60 on the gateway, against 36 for PostgreSQL in all. The rest of both profiles is flat.
 
 A trim of the change log read one old entry on each follower's loop, only to count bytes. Fetching it ahead would have held the log's application just as long, so a replica whose memory lacks it now estimates the count.
 
@@ -62,4 +62,5 @@ The fault checker **missed** a planted follower that answers before it has appli
 
 - Hot rows are fetched when a build ends, so a swap after a head start finds them evicted. Keeping them warm was not built: each block saves only one read, and a second warm table would halve the cache. With disks slowed three times, writes' p99 in the 10 s after a swap was 1.5 and 4.2 times the idle one.
 - The loop still waits as [the manual](../docs/storage.md#reads-from-the-disk) lists, above all for large transactions.
+- A cold read cost about twice the processor time on 32 cores that it did on four. We suspect the lock of the allocator's one arena, which [bounds a node's memory](memory-of-a-node.md).
 - The brake times commits, and not the fetch before them.
