@@ -8,8 +8,8 @@ import java.time.Duration;
  * spell ends, or the lead moves (journal/refusals-at-the-peak.md). Any thread.
  */
 final class UsualLoad {
-  /** After so long, the waiting clients do more harm to other shards than refusals would. */
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+  /** Lets the lead move. Later the waiting clients harm other shards more than refusals would. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final double MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
   private static final double MARGIN = 1.1;

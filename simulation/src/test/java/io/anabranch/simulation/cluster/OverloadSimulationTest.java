@@ -184,14 +184,14 @@ class OverloadSimulationTest {
       prepare();
       launch(
           CROWD * cluster.shardCount(),
-          Duration.ofSeconds(42),
+          Duration.ofSeconds(31),
           on -> {
             on.scheduler().sleep(world.between(Duration.ofSeconds(1), Duration.ofSeconds(3)));
             write(on);
           });
       director.sleep(Duration.ofSeconds(12));
       costShardTasks(Duration.ofMillis(8));
-      director.sleep(Duration.ofSeconds(8));
+      director.sleep(Duration.ofMillis(4500));
       costShardTasks(Duration.ZERO);
       director.sleep(Duration.ofSeconds(5));
       world.check(refused.isEmpty(), "nothing is refused for a slow spell");
