@@ -89,7 +89,7 @@ public final class DiskReads implements Residence {
       if (waited != null) {
         waited.run();
       }
-      if (!briefWaits.affords(now, took)) {
+      if (!briefWaits.affords(now, took, waited != null)) {
         owe(now, took);
         return;
       }
