@@ -30,19 +30,15 @@ final class BriefWaits {
     repaidAtNanos = nowNanos;
   }
 
-  /**
-   * Hears of a read that has waited for the disk, and returns whether it is one of those. Threads
-   * that read side by side also wait for each other's processor, which the loop would not.
-   */
-  synchronized boolean affords(long nowNanos, long tookNanos, boolean onLoop) {
+  /** Hears of a read that has waited for the disk, and returns whether it is one of those. */
+  synchronized boolean affords(long nowNanos, long tookNanos) {
     slowInARow = tookNanos < QUICK_NANOS ? 0 : Math.min(slowInARow + 1, READS_REMEMBERED);
-    long quick = Math.min(tookNanos, QUICK_NANOS);
-    long counted = onLoop ? tookNanos : quick;
     long owed = Math.max(0, repaidAtNanos - nowNanos);
-    if (slowInARow == READS_REMEMBERED || counted >= LONGEST_NANOS || owed > BURST_NANOS) {
+    if (slowInARow == READS_REMEMBERED || tookNanos >= LONGEST_NANOS || owed > BURST_NANOS) {
       return false;
     }
-    repaidAtNanos = nowNanos + owed + PARTS * quick + PARTS_OF_THE_REST * (counted - quick);
+    long quick = Math.min(tookNanos, QUICK_NANOS);
+    repaidAtNanos = nowNanos + owed + PARTS * quick + PARTS_OF_THE_REST * (tookNanos - quick);
     return true;
   }
 }

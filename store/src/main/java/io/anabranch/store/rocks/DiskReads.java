@@ -89,7 +89,7 @@ public final class DiskReads implements Residence {
       if (waited != null) {
         waited.run();
       }
-      if (!briefWaits.affords(now, took, waited != null)) {
+      if (!briefWaits.affords(now, took)) {
         owe(now, took);
         return;
       }

@@ -91,16 +91,6 @@ class DiskReadsTest {
   }
 
   @Test
-  void readersThatWaitForAProcessorDoNotKeepAStoreCold() {
-    read(8, 5 * MILLI, 0);
-    for (int i = 0; i < 100; i++) {
-      reads.watch(READ, () -> nanos += MILLI / 4, null);
-      reads.watch(READ, () -> nanos += 25 * MILLI, null);
-    }
-    assertThat(reads.isCold()).isFalse();
-  }
-
-  @Test
   void aQuickDiskThatHangsIsWaitedForOnlyOnce() {
     read(1_000, MILLI / 4, MILLI);
     read(1, 20 * MILLI, MILLI);
