@@ -29,4 +29,6 @@ Then a leader was frozen for 0.8 s. The second run swapped their parts.
 | first run | 438, 480, 455, 456, 153, 33 | 329, 47, 19, 17, 17, 17 |
 | second run | 387, 256, 48, 28, 31, 19 | 399, 144, 19, 20, 31, 23 |
 
+Rounds of up to 30 ms on the network's thread, in place of 1 before sessions go to other threads, saved a third of a starved gateway's switches. Its rate was 0.87 to 1.27 times as high in four pairs, so that was left.
+
 The load generator's own process doubled its time in those seconds at full size. We did not trace that.

@@ -21,9 +21,12 @@ So [the rule](admission.md) could not tell a machine that had become slow from a
 | Compare each second's work with the usual | A leader that makes up for a stall does twice the usual, behind a full pool |
 | **Compare all the work since the backlog began** | Chosen. Up to 1.1 times the usual, the load has not grown |
 
-That excuse ends after 10 s, since the waiting clients then hold the other shards' connections. Background work gives way meanwhile, as before.
-The price is that a shard which is usually at over 90% of its capacity now refuses an overload after 10 s, and not 2.
+That excuse ends after 5 s, by when the lead has moved if it can. Background work gives way meanwhile, as before.
+
+**It has a price where no replica is quicker,** since the waiting clients hold the other shards' connections. We took 75% of all three replicas' cores for 7 s, under a pool of 1,000 for two shards.
+The old build refused 3,489 writes, and 3,685 took over 300 ms. With an excuse of 10 s none was refused, and 11,350 were late. So we halved it, which was not run in that way again.
+A shard that is usually at over 90% of its capacity also refuses an overload only after 5 s, and not 2.
 
 A successor no longer inherits the limit. It only loses its excuse, and has one second to catch up.
 
-`OverloadSimulationTest` slows every machine for 8 s under a steady load. Without the comparison it fails. The successor's second has only a unit test, and neither has run at full size.
+`OverloadSimulationTest` slows every machine for 4.5 s under a steady load. Without the comparison it fails. The successor's second has only a unit test, and neither has run at full size.

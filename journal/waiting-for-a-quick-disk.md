@@ -38,3 +38,19 @@ The load was `bench traffic --cross-shard 0.05`. One shard ran the old build and
 | 2,736 a second | 318, 341 | 263, 295 |
 
 Switched on in turn, the rule for the disk took 541 to 482, and the lending then to 450. Those two are single windows of 5 s.
+
+With the shards' builds and cores swapped, and 1,000 connections, it was 617 against 542. The rule for long reads came after the table, and gave 587 against 510.
+
+## On a starved machine it gains nothing that shows
+
+A real-time process took 3 ms in every 5 of a shard's two cores, for 7 s. The loop's reads then took a fifth to a third of its time, and the store turned cold again. An operation took 400 to 500 µs with any build.
+
+| build | writes over 300 ms, in each such spell |
+| --- | --- |
+| before | 1,904, 224, 206; 68, 378, 144; 4, 58, 1,885, 1,298, 1,935; and on both shards 2,555, 146, 5, 1,231, 103, 155, 530, 0 |
+| now | 3,841, 1,889, 6 |
+| and other threads' reads count for at most 0.5 ms | 411, 2,005, 790, 795, 322; 2,311, 433, 1,681, 1,986, 579 |
+| and the last 32 reads are remembered, so that the store stays warm | 2, 1,247, 2,906 |
+
+The spread hides any difference. The new builds look worse, but most had been restarted later, and were still compiling. A loop that is short of time does have reason to overlap its reads, so neither variant was kept.
+The first is in "Keep no store cold for its readers' waits for a processor".
