@@ -21,6 +21,8 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [building-in-chunks](building-in-chunks.md) | The builder works on chunks of rows |
 | [generated-builds](generated-builds.md) | Generated code makes a build's ordinary rows and entries |
 | [quick-packing](quick-packing.md) | A build looks for repeats only at the fields that have them, for larger files |
+| [narrowing-in-place](narrowing-in-place.md) | A merge checks a narrower number where it lies |
+| [other-migrations](other-migrations.md) | What migrations other than the standard one take, and why |
 | [direct-builds](direct-builds.md) | Large builds go past the page cache, and a leader leaves them to its followers |
 | [kept-indexes](kept-indexes.md) | A merge keeps the indexes that it does not touch |
 | [in-place](in-place.md) | A merge that changes no stored byte copies no row |
