@@ -100,7 +100,7 @@ The worker still yields every 24 KB. Whether it must in the idle class was not t
 The Java steps are bound by their instructions, of which this machine runs about 11 in a nanosecond. Halving a row's cost needs files that are larger, or a layout by columns.
 
 **A narrowing such as `bigint` to `int` still copies its table.** A revert does the same cast in place, as an exact one. A merge could too, but each shard plans the merge's revert from the change that it is sent, and would take that column for destroyed.
-So it needs a rule for undoing an exact cast, behind the version gate. That was not built.
+So it needs a rule for undoing an exact cast, behind the version gate. [That was built later](narrowing-in-place.md), as was [quicker packing](quick-packing.md).
 
 ## Wrong guesses
 

@@ -23,4 +23,6 @@ Only the last was built.
 - **A column of the primary key.** Branches and the catalog take that for a change of key, while the shards would not.
 - **A shorter `varchar`,** which cuts trailing spaces, and so can change bytes.
 
-[The other migrations](other-migrations.md) have its time. Stories narrow their numbers at random, across reverts and faults.
+[The other migrations](other-migrations.md) have its time. Stories narrow their numbers at random, across reverts and faults, but seldom merge nothing else.
+So 210 were played once with 15 times as many changes of type. A planted bug, which left the scan out, failed one of the first 60. Three others failed with and without this change:
+each narrows a column and widens it again on one branch, which keeps both casts where the stories' model expects one or none.

@@ -23,7 +23,7 @@ The tasks of a real build of 4 million standard rows were replayed with their re
 An earlier trial of other libraries and levels found nothing: acceleration 8 saves 26 ns for 5 bytes, and Zstandard at its quickest takes three times as long.
 
 In Java a look and its output cost 13 to 18 ns, where the library takes 20 for each repeat, failed looks included. So only fewer repeats gain time. A standard row has three that are worth 8 bytes or more each.
-`Packer` finds them in one block of every 512, and keeps to the library unless the result is within a quarter of its size. Blocks with next to no repeats pass that test too, and so skip the library.
+`Packer` finds them in one block of every 512, and keeps to the library unless the result is within a quarter of its size. Entries under 48 bytes always go to the library: an index grew by a quarter, and was packed no sooner. Blocks with next to no repeats pass the test of size too, and so skip the library.
 The fields are only places to look. Bytes are compared before they count as repeated, the output is plain LZ4, and the read-back unpacks it with the library. So no version gate is needed.
 
 | the whole standard build, five warm rounds | ns a row | bytes a row, with the index |
@@ -52,6 +52,11 @@ Comparing the read-back by a stream's CRC would need its entries copied side by 
 
 That disk was shared and slow, and the real machines had only 0.15 cores to give, so a worker got one more thread and not two. Each thread takes memory from the sorts. The yield every 24 KB cost nothing that could be measured.
 The last ranges are now smaller too. With 25 equal ranges on three threads, the last one ran alone for over a second.
+
+## On real machines
+
+One run of twelve full-size shards had all of this, on other hosts than the run before. A worker took 17 to 28 processor-seconds, 22 in the median, and a replica wrote and read back its files in 10 to 22 s, 17 in the median.
+What the packer, the fourth thread and the disk's pieces of 512 KB each cost writes was not separated.
 
 ## Wrong guesses
 
