@@ -31,3 +31,23 @@ At full size a small table first answered after 9.1 s. The logs and samples spli
 - **A seed of over 1 GB asks for its second lender at once.** It used to learn its pace for a second first.
 
 The catalog now logs the steps of a branch's start.
+
+## Measured
+
+`scripts/first-copy --rows 19000000 --links 100 100 --warm-up 22`, on an EPYC machine of 32 cores that ran nothing else: 1.1 GB, 312 writes/s, TLS, and two cores for each replica. Old and new ran in turn.
+In the third pair the host was busy. The links bind here, so processor time says more than the phase's length.
+
+| | Before | With this entry and [the cut](cutting-the-seam.md) |
+| --- | --- | --- |
+| Branch, s | 11.4, 11.1, 15.6 | 9.1, 9.3, 10.5 |
+| Of that, after the last byte | 2.4, 2.0, 3.9 | 0.51, 0.55, 0.64 |
+| A small table's first answer, with two commands, s | 2.5, 2.3, 4.5 | 1.8, 2.0, 2.6 |
+| The receiver's processor-seconds, with everything | 13.0, 12.3, 24.0 | 8.4, 8.0, 12.9 |
+| Of those, its compilers | 3.9, 4.0, 6.6 | 2.7, 2.8, 3.7 |
+| MB sent | 1,261, 1,295, 1,282 | 1,343, 1,365, 1,347 |
+| Write p99 when idle; in the branch phase, ms | 6.9; 8.6, 6.2; 8.2, 105; 98 | 6.6; 8.1, 7.6; 8.0, 42; 78 |
+
+So writes felt it by 1.23 and 1.05 times, and by 1.87 on the busy host. The time after the last byte is the cut's gain, and the first answer that of the export and the rehearsals. Those two were not timed apart.
+
+On a busy machine, with 2.1 GB, `perf` gave the lines 1.3 processor-seconds a GB, and the check of the blocks, with the import, 0.6. The threads that did both before took 2.7 in another run.
+A whole node still takes 5 to 6, with its feed and its compilers. Most of the compiling is the optimizer's, at low priority.
