@@ -166,7 +166,7 @@ final class Disk {
 
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes about) {
-            if (matcher.matches(file)) {
+            if (matcher.matches(root.relativize(file))) {
               found.add(file);
             }
             return FileVisitResult.CONTINUE;
