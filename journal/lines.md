@@ -51,3 +51,23 @@ So writes felt it by 1.23 and 1.05 times, and by 1.87 on the busy host. The time
 
 On a busy machine, with 2.1 GB, `perf` gave the lines 1.3 processor-seconds a GB, and the check of the blocks, with the import, 0.6. The threads that did both before took 2.7 in another run.
 A whole node still takes 5 to 6, with its feed and its compilers. Most of the compiling is the optimizer's, at low priority.
+
+## On twelve shards of full size
+
+One run of `dea2f427`, on machines of two cores. The old figures are of the run on 48 shards, on other hosts.
+
+| Seconds | Before | Now |
+| --- | --- | --- |
+| From the request until a shard is whole: the median | 29.4 | 14.3 |
+| The quickest; the eleventh; the last | | 10.4; 17.9; 26.1 |
+| After the last byte: the median; the most | 5 to 7; 19 | 1.1; 2.2 |
+| Until the branch is open | about 6.7 | 6.0 |
+
+Every table was mixed. The two cold receivers that we looked at, on sound hosts, reached 240 and 290 MB/s.
+
+**The targets of 16 s for the last shard, 1 s after the last byte and 3 s for a first answer are missed.**
+
+- The last shard's host took 0.4 to 0.9 of its two cores, and it received about 110 MB/s. The compilers still had 0.2 to 0.35 cores there. What they compile was not traced.
+- After the last byte, about half goes to the cut and the import, and half to the join.
+- Of the 6.0 s, 4.5 waited for the last shard's head. The median checkpoint took 0.9 s, and two took 2.9 and 3.4. Their lenders' hosts took up to half of the machine, and their flushes ran at about the budget's floor of 0.25 cores, beside 0.4 to 0.9 idle.
+  A higher floor for that flush, or asking both followers and taking the first checkpoint that comes, would each cost writes something. Neither was tried.
