@@ -47,4 +47,4 @@ RocksDB merges the top level when it has four files, a load leaves [up to three 
 | **Files count by their bytes** | Taken. RocksDB's trigger is eight files, and is set to four while they amount to 3.75 times the largest |
 
 The full files are still merged, after the fourth full flush, as they would be without a cycle. A mirror inherits its lender's top level, and is spared in the same way.
-`GarbageTest` shows the mechanism. The gain at full size was not measured when this was written.
+`GarbageTest` shows the mechanism. In [a run of twelve shards](stragglers.md#on-twelve-shards) afterwards, RocksDB's threads took at most 1.4 s on any of production's 36 replicas, up to just after the swap. Its settling was not seen.

@@ -67,3 +67,12 @@ No other change here was timed by itself three times. `scripts/three-machines` m
 | The same with 35%, afterwards | It took a snapshot in 2.9 s in place of a build, where its own build of that size had taken 24. Settled came 17 s after the swap |
 
 `OvertakingSimulationTest` has a machine that takes ten times as long for a file, and fails without overtaking. Filling from the leader was not timed against filling from production.
+
+## On twelve shards
+
+One run of `dea2f427`, with shards of the full size, up to just after the swap. It has that day's quicker copy and builder too, and still had the rehearsed migration.
+
+- The three statements took 0.49, 0.21 and 0.34 s in the catalog. There were a quarter as many shards to wait for as before.
+- A fill that was put off took in 1.6 MB/s, and the awaited build had 1.26 cores. The indexes took 8 to 19 s, and the last began 1.3 s after the last seed.
+- **Overtaking won nothing.** It began on two shards, and gave up on both. One leader had lost 0.9 cores to its host, and was whole after 25 s against 10 to 15. It still took in 100 MB/s from two lenders, where its follower got 80 from the one that they shared.
+  With two lenders of its own the follower would have gained about 2 s. So it is kept only as the bound for machines that are far slower than half, and a try costs production about 300 MB.
