@@ -25,7 +25,7 @@ So a memory that keeps the lead from going back and forth also held a merge. A b
 The last column includes about 10 s without the lead. A leader's worker has little over half of a follower's speed.
 
 [The earlier rule](compiling-without-guesses.md#a-merge-that-leaves-the-lead) waited for both followers, on the thought that an earlier move ends no merge sooner. But it frees the old leader's machine, and where one follower is slow, the old leader is the second replica.
-Those shards were the merge's tail: their replicas took 23, 40 and 58 s; 23, 43 and 51; and 25, 46 and 55. Nor did the rule save many moves, since 37 and 44 of the 48 leads moved anyway.
+Those shards were the merge's tail: their replicas took 23, 40 and 58 s; 23, 43 and 51; and 25, 46 and 55. Nor did the rule save many moves, since 37 and 46 of the 48 leads moved anyway.
 
 | Option | Verdict |
 | --- | --- |
@@ -36,11 +36,11 @@ Those shards were the merge's tail: their replicas took 23, 40 and 58 s; 23, 43 
 
 ## What a handover costs
 
-The old leader's decision and the new one's election were at most 50 ms apart in the 81 moves for a late build. At 15,000 writes a second, most held a lone write for 40 to 160 ms. The bad ones were bad afterwards, for one to three seconds.
+The old leader's decision and the new one's election were within about 50 ms of each other in the 83 moves for a late build. At 15,000 writes a second, most held a lone write for 40 to 160 ms. The bad ones were bad afterwards, for one to three seconds.
 
-| Cores of two, mean of the 44 successors at the peak | Busy | The loop | Readers and timers | The compilers |
+| Cores of two, mean of the 46 successors at the peak | Busy | The loop | Readers and timers | The compilers |
 | --- | --- | --- | --- | --- |
 | Its first whole second | 1.42 | 0.25 | 0.20 | 0.11 |
 | Ten seconds later | 1.16 | 0.17 | 0.15 | under 0.02 |
 
-Each successor that we traced with writes of over 400 ms had a full machine, of which the compilers took 0.2 to 0.3 cores and its host as much. So the cost is not in transactions, gateways or the old leader's queue, but in [code that the successor had not run](one-bad-machine.md#a-first-takeover), on a machine with a third to spare.
+Each such successor that we traced with writes of over 400 ms had a full machine, of which the compilers took 0.2 to 0.3 cores and its host as much. So the cost is not in transactions, gateways or the old leader's queue, but in [code that the successor had not run](one-bad-machine.md#a-first-takeover), on a machine with a third to spare.

@@ -15,7 +15,7 @@ Six shards on machines of two cores took 730 writes a second each, at `40c02124`
 | It returns | 261 | 300 | No gateway was in that zone |
 
 Worse than most of these were faults that nobody had planned. A host that took 1.5 cores for a second held writes for 600 to 1,300 ms.
-[On 48 shards](full-size-after-the-first-changes.md), a third of the 49 moves for slowness came after writes had already taken 300 ms.
+[On 48 shards](full-size-after-the-first-changes.md), 13 of the 49 moves for slowness came after writes had already taken 300 ms.
 
 ## Lost packets
 
