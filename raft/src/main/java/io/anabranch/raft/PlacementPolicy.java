@@ -55,9 +55,9 @@ final class PlacementPolicy {
     }
 
     /** Delays are sampled, so one tick that says otherwise does not clear the count. */
-    private int count(int held, boolean holds, Leader leader) {
+    private int count(int held, int most, boolean holds, Leader leader) {
       if (holds && this != REQUEST) {
-        return Math.min(held + (this == SLOWNESS ? leader.harm() : 1), steadyTicks);
+        return Math.min(held + (this == SLOWNESS ? leader.harm() : 1), most);
       }
       return this == SLOWNESS || this == LATE_BUILD ? Math.max(0, held - 2) : 0;
     }
@@ -100,6 +100,14 @@ final class PlacementPolicy {
   /** Background work alone gives a leader delays of up to so much. */
   private static final int DELAY_OF_A_FULL_MACHINE_MICROS = 50_000;
 
+  /**
+   * A handover holds up writes in proportion to their rate. So above so many a second, a late build
+   * is waited for as much longer (journal/backlog-in-a-merge.md).
+   */
+  private static final int COMMITS_OF_A_CHEAP_HANDOVER = 1000;
+
+  private static final int MOST_TIMES_THE_WAIT = 10;
+
   private @Nullable NodeId preferred;
   private final boolean needsWorkToServe;
   private final Map<Reason, Integer> heldTicks = new EnumMap<>(Reason.class);
@@ -108,6 +116,7 @@ final class PlacementPolicy {
   private int ticksLeftAsNew = Ticks.PREFERRED_STEADY;
   private int nextRestTicks = Ticks.AFTER_FAILED_HANDOVER;
   private long commitAtLastTick;
+  private double commitsPerTick;
   private int workAtLastTick;
 
   /** For how long the preferred replica has warmed up since it was last unsound. */
@@ -146,11 +155,15 @@ final class PlacementPolicy {
       workKnownAt = leader.applying();
     }
     workAtLastTick = leader.condition().unfinishedWork();
+    if (commitAtLastTick > 0) {
+      commitsPerTick += (leader.commit() - commitAtLastTick - commitsPerTick) / Ticks.SECOND;
+    }
     judgeLoad(view);
     watchWarmUp(view);
     Reason due = null;
     for (Reason reason : Reason.values()) {
-      int held = reason.count(heldTicks.getOrDefault(reason, 0), holds(reason, view), leader);
+      int most = Math.max(reason.steadyTicks, steadyTicks(reason));
+      int held = reason.count(heldTicks.getOrDefault(reason, 0), most, holds(reason, view), leader);
       heldTicks.put(reason, held);
       if (due == null && held >= steadyTicks(reason) && isDue(reason, view)) {
         due = reason;
@@ -222,6 +235,10 @@ final class PlacementPolicy {
   }
 
   private int steadyTicks(Reason reason) {
+    if (reason == Reason.LATE_BUILD) {
+      double times = commitsPerTick * Ticks.SECOND / COMMITS_OF_A_CHEAP_HANDOVER;
+      return (int) (reason.steadyTicks * Math.clamp(times, 1, MOST_TIMES_THE_WAIT));
+    }
     // A warm-up makes its replica look slow, and has already shown whether it stays up.
     return reason == Reason.BALANCE && warmingTicks >= Ticks.PREFERRED_STEADY
         ? Ticks.PREFERRED_STEADY_ONCE_WARM

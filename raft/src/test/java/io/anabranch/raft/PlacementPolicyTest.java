@@ -51,7 +51,8 @@ class PlacementPolicyTest {
   private boolean serving = true;
   private boolean onlyBuilds;
   private boolean pilesUp;
-  private final long commit = INDEX;
+  private long commit = INDEX;
+  private int commitsPerTick;
   private final State leader = new State();
   private final State preferred = new State();
   private final State other = new State();
@@ -106,6 +107,19 @@ class PlacementPolicyTest {
       policy.tick(view()).ifPresent(due::add);
     }
     assertThat(due).contains(Reason.LATE_BUILD);
+  }
+
+  @Test
+  void theBusierItIsTheLongerItsBuildIsWaitedFor() {
+    onlyBuilds = true;
+    leader.work = 1;
+    List<Long> seconds = new ArrayList<>();
+    for (int rate : new int[] {900, 4_000, 100_000}) {
+      policy = new PlacementPolicy(null, false, 0);
+      commitsPerTick = rate / Ticks.SECOND;
+      seconds.add(Math.round((double) nextMove().orElseThrow().ticks() / Ticks.SECOND));
+    }
+    assertThat(seconds).containsExactly(3L, 12L, 30L);
   }
 
   @Test
@@ -401,6 +415,7 @@ class PlacementPolicyTest {
 
   private Optional<Move> nextMove() {
     for (int ticks = 1; ticks <= FOR_EVER; ticks++) {
+      commit += commitsPerTick;
       Optional<Reason> reason = policy.tick(view());
       if (reason.isPresent()) {
         policy.asked();
