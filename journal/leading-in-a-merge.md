@@ -44,3 +44,19 @@ The old leader's decision and the new one's election were within about 50 ms of 
 | Ten seconds later | 1.16 | 0.17 | 0.15 | under 0.02 |
 
 Each such successor that we traced with writes of over 400 ms had a full machine, of which the compilers took 0.2 to 0.3 cores and its host as much. So the cost is not in transactions, gateways or the old leader's queue, but in [code that the successor had not run](one-bad-machine.md#a-first-takeover), on a machine with a third to spare.
+
+## At 60% of a shard's capacity
+
+`scripts/new-leader DIR warm capacity cycle handover --rows 1000000` ran twice side by side on a quiet machine, with two cores for each replica. One of each pair ended with `failover` instead. Every sum was right.
+
+| Slowest operation, ms (count over 300 ms) | A busy leader's build is waited for longer | It is waited for 3 s |
+| --- | --- | --- |
+| Operations a second | 8,600, 8,600 | 9,900, 8,900 |
+| Branch and alter | 81, 75 | 67, 98 |
+| The merge | **962 (20,651), 719 (6,352)** | **1,214 (78,477), 522 (3,747)** |
+| Its seconds, and new leaders | 15, 13, and none | 10, 10, and two each |
+| The 13 s after it | 777, 452 | 965, 412 |
+| A handover; a kill | 78; 246 | 80; 303 |
+
+A handover is now free there, and **the merge still misses the 300 ms, with no handover too**. So the longer wait stays, and "Wait no longer for a busy leader's build than for any other's" was reverted.
+These merges were not traced. [An earlier trace](backlog-in-a-merge.md#what-is-left) found that a merge takes a third of a leader's capacity. Nor were the slow seconds after the swap, which the entry on [compiling](compiling-without-guesses.md#the-result) did not see.

@@ -76,7 +76,7 @@ The machine's disk was shared, other work strayed onto those cores, and the last
 | Killed, with the first version: elected after, s | 0.32, 0.42, 0.37 | 0.25, 0.24, 0.78 | 0.25, 0.34, 0.33 |
 | slowest write, ms | 758, 748, 578 | 506, 411, 1,111 | 575, 653, 845 |
 
-A killed JVM took 0.1 to 0.2 s to close its sockets.
+A killed JVM took 0.1 to 0.2 s to close its sockets. With the final election, three kills had a successor after 0.19, 0.14 and 0.20 s, and their slowest writes took 432, 212 and 401 ms. One frozen leader held writes for 691 ms.
 
 ## What is left
 
