@@ -30,6 +30,18 @@ Six planners make a branch's switch. None of them knows of masks: the catalog ad
 | A new table whose key is text | Keys place rows and cannot be masked. Leaving them clear would break the default, so the table shows no rows until it is reviewed |
 | A column that is generated at a branch's base, and has been writable since | Its own mask applies there too. Found by reading |
 
+## What a tester found
+
+| Case | What is done |
+| --- | --- |
+| A new integer column that references a masked one stayed clear, and a new text one got `hash` beside its parent's `email`, so joins gave nothing | A new foreign key hands its parent's kind down |
+| `clear` on a referencing column showed its masked parent's values | Refused. Letting `clear` follow foreign keys would keep every join, but clearing a table of diagnoses' codes would then unmask each patient's. So the list notes the key that does not hold |
+| A merge fills an old, clear column from a masked one. `mask set` then took it for hidden all along, and left cursors open and own rows unchecked on branches that still showed it | Such a mask remembers that its column was shown |
+| A gateway or shard that was silent for one second failed the command, and left every branch closed | The client repeats its request for 10 s |
+| After a silent gateway had let a row through, `mask set` said that no mask was set, and refused every other column too | A closed branch's own rows are left to its switch |
+| A lookup table with a text key is empty on branches after its own merge | Kept, since the key may be an address. The diff warns |
+| A migration copies masked values into seed rows | [Open](../regressions/merges/seed-row-carries-a-masked-value.py): only the program knows where a constant came from |
+
 ## The functions
 
 A truncated hash depends on the column's length, which breaks joins between `varchar(20)` and `text`, and collides in a short column. So a hash always has 16 characters of HMAC-SHA-256, and shorter columns take `digits`.

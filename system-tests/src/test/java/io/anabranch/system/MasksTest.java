@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import io.anabranch.testkit.cluster.CommandLine;
+import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.net.URI;
@@ -77,6 +79,34 @@ class MasksTest {
   }
 
   @Test
+  void aSilentGatewayIsAwaitedAndThenKeepsTheBranchClosed() throws SQLException {
+    cluster.execute(PRODUCTION, "CREATE TABLE slow (id int PRIMARY KEY, a bigint)");
+    asDeveloper("branch create shut");
+    NodeStatus gateway =
+        cluster.nodes().stream()
+            .filter(node -> node.cluster().equals("branch") && node.role().equals("gateway"))
+            .findFirst()
+            .orElseThrow();
+    cluster.pause(gateway);
+    try {
+      Stopwatch waited = Stopwatch.createStarted();
+      assertRefused("slow.a --as hash", gateway.id() + " does not answer");
+      assertThat(waited.elapsed()).isGreaterThan(Duration.ofSeconds(9));
+    } finally {
+      cluster.resume(gateway);
+    }
+    assertFails("42501", () -> connect("shut"));
+
+    cluster.execute("shut", "INSERT INTO slow VALUES (1)");
+    assertRefused("slow.a --as hash", "the mask is set, but branch shut could not take it");
+    assertFails("42501", () -> connect("shut"));
+    cluster.ok("branch", "reset", "shut");
+    cluster.ok("mask", "set", "slow.a", "--as", "hash");
+    assertThat(read("shut", "SELECT a FROM slow")).isEmpty();
+    cluster.ok("branch", "drop", "shut");
+  }
+
+  @Test
   void aMaskKeepsKeysTypesAndLengthsOrIsRefused() throws SQLException {
     cluster.execute(
         PRODUCTION,
@@ -100,6 +130,7 @@ class MasksTest {
         .contains("no column users.none");
 
     cluster.ok("mask", "set", "posts.mail", "--as", "email");
+    assertRefused("posts.mail --as clear", "values of users.mail");
     assertThat(masksOf(cluster, "users")).contains("mail email true", "loud email true");
     asDeveloper("branch create joined");
     assertThat(
@@ -117,6 +148,57 @@ class MasksTest {
     assertThat(asDeveloper("merge request joined --history-table users").errors())
         .contains("has masked columns");
     cluster.ok("branch", "drop", "joined");
+  }
+
+  @Test
+  void aNewForeignKeyBringsItsParentsMask() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE staff (id int PRIMARY KEY, tax bigint UNIQUE, mail text UNIQUE) WITH (placement = 'single')",
+        "INSERT INTO staff VALUES (1, 424242424242, 'real@shop.test')");
+    cluster.ok("mask", "set", "staff.tax", "--as", "digits");
+    cluster.ok("mask", "set", "staff.mail", "--as", "email");
+    cluster.execute(
+        PRODUCTION,
+        """
+        CREATE TABLE wages (id int PRIMARY KEY, tax bigint REFERENCES staff (tax),
+          mail text REFERENCES staff (mail)) WITH (placement = 'single')\
+        """,
+        "INSERT INTO wages SELECT * FROM staff");
+    asDeveloper("branch create paid");
+    assertThat(read("paid", "SELECT wages.tax FROM wages JOIN staff USING (tax, mail)"))
+        .hasSize(1)
+        .doesNotContain("424242424242");
+
+    assertThat(cluster.run("mask", "set", "staff.tax", "--as", "clear").output())
+        .contains("wages", "foreign key to staff.tax does not hold");
+    cluster.ok("mask", "set", "wages.tax", "--as", "clear");
+    assertThat(read("paid", "SELECT tax FROM wages JOIN staff USING (tax, mail)"))
+        .containsExactly("424242424242");
+
+    read("paid", "CREATE TABLE grades (code text PRIMARY KEY)");
+    assertThat(asDeveloper("diff paid").output()).contains("will show no row of grades");
+    cluster.ok("branch", "drop", "paid");
+  }
+
+  @Test
+  void aColumnThatAMergeHasMaskedWasStillShownBefore() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE phones (id int PRIMARY KEY, home bigint, work bigint)",
+        "INSERT INTO phones VALUES (1, 1, 424242424242)");
+    cluster.ok("mask", "set", "phones.home", "--as", "digits");
+    asDeveloper("branch create before --paused");
+    asDeveloper("branch create filling");
+    read("filling", "ALTER TABLE phones ALTER work TYPE bigint USING coalesce(work, home)");
+    cluster.merge("filling");
+    try (Connection session = connect("before")) {
+      read(session, "DECLARE held CURSOR WITH HOLD FOR SELECT work FROM phones");
+      cluster.ok("mask", "set", "phones.work", "--as", "digits");
+      assertThatThrownBy(() -> read(session, "FETCH held")).isInstanceOf(SQLException.class);
+    }
+    assertThat(read("before", "SELECT work FROM phones")).hasSize(1).doesNotContain("424242424242");
+    List.of("before", "filling").forEach(branch -> cluster.ok("branch", "drop", branch));
   }
 
   @Test
@@ -144,6 +226,10 @@ class MasksTest {
     assertThat(cluster.query(PRODUCTION, "SELECT number FROM cards")).containsExactly("4111");
     assertThat(read("typed", "SELECT memo FROM cards WHERE number IS NULL").getFirst()).hasSize(16);
     assertThat(masksOf(cluster, "cards")).containsExactly("number null true", "memo hash false");
+    try (var browser = Browser.onClusterPage(cluster)) {
+      browser.click("Masks");
+      browser.see("main", "memo hash not yet");
+    }
     cluster.ok("mask", "set", "cards.memo", "--as", "clear");
     assertThat(read("typed", "SELECT memo FROM cards")).containsExactly("secret");
     cluster.ok("branch", "drop", "typed");

@@ -80,6 +80,10 @@ public final class Approvals {
             masked.stream()
                 .map(
                     "It reads %s, which is masked, so the branch's test proves little. The merge is built and checked on the real values."
+                        ::formatted),
+            state.masks().withheldBy(diff.forProduction()).stream()
+                .map(
+                    "Afterwards branches will show no row of %s, until an administrator has set the columns of its key to clear."
                         ::formatted))
         .toList();
   }

@@ -28,6 +28,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.control.SessionRequests;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets and lists masks. A branch that has shown what a new mask hides is closed in the same write,
@@ -45,18 +47,26 @@ record MaskCommands(Leader leader, Nodes nodes) {
   private static final int KEY_BYTES = 32;
   private static final int NAMED_BRANCHES = 20;
 
+  /**
+   * For so long the client is told to repeat its request, which outlasts a pause or an election.
+   */
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
   MaskList list() {
     CatalogState state = leader.term().state();
-    Masks masks = state.masks();
     return new MaskList(
         state.production().current().tables().stream()
             .flatMap(table ->
-                table.columns().stream().flatMap(column -> view(masks, table, column).stream()))
+                table.columns().stream()
+                    .flatMap(column -> view(state, new Place(table, column)).stream()))
             .toList());
   }
 
-  private static Optional<MaskList.Mask> view(Masks masks, Table table, Column column) {
-    return masks
+  private static Optional<MaskList.Mask> view(CatalogState state, Place place) {
+    Table table = place.table();
+    Column column = place.column();
+    return state
+        .masks()
         .of(table, column)
         .map(mask ->
             new MaskList.Mask(
@@ -66,7 +76,18 @@ record MaskCommands(Leader leader, Nodes nodes) {
                 mask.reviewed(),
                 mask.hides() && table.primaryKey().columns().contains(column.id())
                     ? "it is in the key, so branches show no row of production's"
-                    : column.generated() != null ? "computed from masked values" : null));
+                    : column.generated() != null
+                        ? "computed from masked values"
+                        : brokenKey(state, place, mask.kind())));
+  }
+
+  private static @Nullable String brokenKey(CatalogState state, Place place, MaskKind kind) {
+    return new MaskFit(state.production().current(), state.masks(), kind)
+        .unlikeParent(place)
+        .map(parent ->
+            "its foreign key to %s does not hold on branches, since their masks differ"
+                .formatted(parent.name()))
+        .orElse(null);
   }
 
   MaskList.Setting set(Caller caller, MaskList.Request request) {
@@ -77,19 +98,18 @@ record MaskCommands(Leader leader, Nodes nodes) {
     CatalogState before = leader.term().state();
     if (caller.earlier(before).isEmpty()) {
       requireNoCopies(before, exposedBy(before, policyAfter(before, request)));
-      caller.once(leader.term(), draft -> record(draft, caller, request));
     }
+    long setAt = caller.once(leader.term(), draft -> record(draft, caller, request));
     long order = leader.term().decide(Draft::nextOrder);
     CatalogState state = leader.term().state();
     endSessions(
-        state, new SessionRequests.CheckUsers(Set.copyOf(state.branches().keySet()), order));
+        state, new SessionRequests.CheckUsers(Set.copyOf(state.branches().keySet()), order), setAt);
     List<Place> places = placesOf(state, request);
     List<String> tasks = leader.term().decide(draft -> queueSwitches(draft, caller, state, places));
     var operations = new BranchCommands(leader);
     return new MaskList.Setting(
-        places.stream()
-            .flatMap(place -> view(state.masks(), place.table(), place.column()).stream())
-            .toList(),
+        new MaskFit(state.production().current(), state.masks(), kindOf(request))
+            .withChildren(places).stream().flatMap(place -> view(state, place).stream()).toList(),
         tasks.stream().map(task -> operations.view(leader.term().state(), task)).toList());
   }
 
@@ -122,7 +142,7 @@ record MaskCommands(Leader leader, Nodes nodes) {
   }
 
   private MaskPolicy policyAfter(CatalogState state, MaskList.Request request) {
-    var mask = new Mask(kindOf(request), true);
+    var mask = new Mask(kindOf(request), true, false);
     return Objects.requireNonNullElseGet(
             state.maskPolicy(), () -> MaskPolicy.startingAt(state.production().current(), newKey()))
         .with(
@@ -152,7 +172,7 @@ record MaskCommands(Leader leader, Nodes nodes) {
         .filter(branch ->
             branch.exposure() != null
                 || tablesSeenBy(state, branch)
-                    .anyMatch(table -> !now.hiddenIn(table).containsAll(next.hiddenIn(table))))
+                    .anyMatch(table -> !now.sealedIn(table).containsAll(next.sealedIn(table))))
         .toList();
   }
 
@@ -166,18 +186,19 @@ record MaskCommands(Leader leader, Nodes nodes) {
         .flatMap(version -> state.production().at(version).tables().stream());
   }
 
-  /** An own row of any table may hold a copy of a real value. */
+  /** An own row of any table may hold a copy. A closed branch's are refused by its switch. */
   private void requireNoCopies(CatalogState state, List<Branch> exposed) {
     List<String> written = new ArrayList<>();
     for (Branch branch : exposed) {
-      if (!Sets.difference(writtenTables(branch), HistoryCourier.tablesOf(state, branch))
-          .isEmpty()) {
+      if (branch.exposure() == null
+          && !Sets.difference(writtenTables(branch), HistoryCourier.tablesOf(state, branch))
+              .isEmpty()) {
         written.add(branch.name());
       }
     }
     if (!written.isEmpty()) {
       throw Guards.refused(
-          "no mask was set, since own rows may hold the real values on branch %s; run anabranch branch reset or drop first"
+          "no mask was set, since own rows may hold the real values on branch %s; run anabranch branch reset or drop first, or merge it if it has seed rows, which a reset keeps"
               .formatted(abridged(written)));
     }
   }
@@ -194,6 +215,7 @@ record MaskCommands(Leader leader, Nodes nodes) {
     }
   }
 
+  /** Returns the time, in milliseconds. */
   private long record(Draft draft, Caller caller, MaskList.Request request) {
     CatalogState state = draft.state();
     Guards.requireNoRestore(state);
@@ -210,11 +232,11 @@ record MaskCommands(Leader leader, Nodes nodes) {
     placesOf(state, request)
         .forEach(
             place -> draft.audit(caller.name(), "mask.set", place.name(), kindOf(request).word()));
-    return 0;
+    return leader.scheduler().epochMillis();
   }
 
   /** Cursors and snapshots of open sessions hold real values, even once their branch is dropped. */
-  private void endSessions(CatalogState state, SessionRequests.CheckUsers check) {
+  private void endSessions(CatalogState state, SessionRequests.CheckUsers check, long setAt) {
     List<String> closed =
         state.restrictedBranches().stream()
             .map(state::branch)
@@ -232,7 +254,9 @@ record MaskCommands(Leader leader, Nodes nodes) {
           }
         });
     if (!silent.isEmpty() && !closed.isEmpty()) {
-      throw Guards.refused(
+      boolean early = leader.scheduler().epochMillis() - setAt < SILENCE.toMillis();
+      throw new ApiException(
+          early ? Kind.UNAVAILABLE : Kind.REFUSED,
           "the mask is set, but %s does not answer, so sessions on branch %s may still read the real values. No developer can connect there until this command is run again"
               .formatted(String.join(" and ", silent), abridged(closed)));
     }

@@ -1,6 +1,8 @@
 package io.anabranch.catalog.service;
 
+import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
+import io.anabranch.catalog.state.MaskPolicy.Mask;
 import io.anabranch.catalog.state.Masks;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Refuses a mask under which a branch could not keep its keys, types and lengths. */
 record MaskFit(Schema schema, Masks masks, MaskKind kind) {
@@ -54,18 +57,52 @@ record MaskFit(Schema schema, Masks masks, MaskKind kind) {
     return kind != MaskKind.NULL && kind != MaskKind.CLEAR;
   }
 
+  /**
+   * Adds the columns that reference some, whose foreign keys may not hold under their own masks.
+   */
+  List<Place> withChildren(List<Place> places) {
+    return Stream.concat(places.stream(), places.stream().flatMap(this::children))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns a column that one with this mask references, and no longer matches. */
+  Optional<Place> unlikeParent(Place place) {
+    return parents(place)
+        .filter(parent -> kind != MaskKind.NULL && kindOf(parent) != kind)
+        .findFirst();
+  }
+
+  private MaskKind kindOf(Place place) {
+    return masks.of(place.table(), place.column()).map(Mask::kind).orElse(MaskKind.CLEAR);
+  }
+
   private List<Place> linked(Place place) {
-    List<Place> others = new ArrayList<>();
-    for (Reference key : Reference.allOf(schema)) {
-      for (int i = 0; i < key.childColumns().size(); i++) {
-        var child = new Place(key.child(), key.childColumns().get(i));
-        var parent = new Place(key.parent(), key.parentColumns().get(i));
-        if (child.equals(place) || parent.equals(place)) {
-          others.add(child.equals(place) ? parent : child);
-        }
-      }
-    }
-    return others;
+    return Stream.concat(parents(place), children(place)).toList();
+  }
+
+  private Stream<Place> parents(Place place) {
+    return place.table().foreignKeys().stream()
+        .filter(key -> key.columns().contains(place.column().id()))
+        .map(key -> {
+          Table parent = schema.table(key.parent());
+          int at = key.columns().indexOf(place.column().id());
+          return new Place(parent, parent.column(key.referenced().get(at)));
+        });
+  }
+
+  private Stream<Place> children(Place place) {
+    return Reference.allOf(schema).stream()
+        .filter(key -> key.parentColumns().contains(place.column()))
+        .map(key ->
+            new Place(
+                key.child(), key.childColumns().get(key.parentColumns().indexOf(place.column()))));
+  }
+
+  /** In a ring of foreign keys, one column has to be cleared first. */
+  private boolean leadsTo(Place from, Place to) {
+    return Iterables.contains(
+        Traverser.<Place>forGraph(place -> parents(place).toList()).breadthFirst(from), to);
   }
 
   private Optional<String> flawOf(Table table, Column column) {
@@ -79,7 +116,12 @@ record MaskFit(Schema schema, Masks masks, MaskKind kind) {
                       .toList()));
     }
     if (kind == MaskKind.CLEAR) {
-      return Optional.empty();
+      var place = new Place(table, column);
+      return parents(place)
+          .filter(parent -> kindOf(parent) != MaskKind.CLEAR && !leadsTo(parent, place))
+          .map(parent ->
+              "holds the values of %s, which is masked; clear that first".formatted(parent.name()))
+          .findFirst();
     }
     if (table.primaryKey().columns().contains(column.id())) {
       return Optional.of("is in the primary key or the shard key, by which rows are found");

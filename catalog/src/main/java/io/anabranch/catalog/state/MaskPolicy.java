@@ -16,8 +16,12 @@ import java.util.stream.Collectors;
  * @param earlier the columns that production had when the first mask was set
  */
 public record MaskPolicy(Bytes key, Set<ColumnId> earlier, Map<ColumnId, Mask> columns) {
-  /** One column's mask, and whether an administrator chose it. */
-  public record Mask(MaskKind kind, boolean reviewed) {
+  /**
+   * One column's mask, and whether an administrator chose it.
+   *
+   * @param wasShown whether a merge brought it to a column that older branches may still show clear
+   */
+  public record Mask(MaskKind kind, boolean reviewed, boolean wasShown) {
     public boolean hides() {
       return kind != MaskKind.CLEAR;
     }

@@ -51,8 +51,9 @@ public record Masks(@Nullable MaskPolicy policy, Set<String> histories) {
     if (input.isPresent()) {
       return of(table, input.get());
     }
-    var unreviewed = new Mask(MaskKind.defaultFor(column.type()), false);
     Mask known = policy.columns().get(column.id());
+    var unreviewed =
+        new Mask(MaskKind.defaultFor(column.type()), false, known != null && known.wasShown());
     if (known != null) {
       // A merge may have changed the column since.
       boolean fits =
@@ -85,6 +86,15 @@ public record Masks(@Nullable MaskPolicy policy, Set<String> histories) {
 
   public List<Column> hiddenIn(Table table) {
     return table.columns().stream().filter(column -> hides(table, column)).toList();
+  }
+
+  /** Returns those of the hidden columns that no open branch shows clear, or has copies of. */
+  public List<Column> sealedIn(Table table) {
+    return table.columns().stream().filter(column -> isSealed(table, column)).toList();
+  }
+
+  private boolean isSealed(Table table, Column column) {
+    return of(table, column).filter(mask -> mask.hides() && !mask.wasShown()).isPresent();
   }
 
   /** Rows are found and placed by their real keys, so those cannot be shown masked. */
@@ -136,20 +146,74 @@ public record Masks(@Nullable MaskPolicy policy, Set<String> histories) {
     }
     Map<ColumnId, Mask> heirs = new HashMap<>();
     for (TableChange table : change.tables()) {
-      if (table instanceof TableChange.Altered(Table before, Table after, var rows)) {
-        rows.valuesById()
-            .forEach((id, value) -> {
-              Column column = after.column(id);
-              Mask own = policy.columns().get(id);
-              if (column.generated() == null
-                  && (own == null || !own.hides())
-                  && hiddenAmong(before, Exprs.columns(value).stream()).findAny().isPresent()) {
-                heirs.put(id, new Mask(MaskKind.defaultFor(column.type()), false));
-              }
-            });
+      switch (table) {
+        case TableChange.Created(Table after) ->
+            parentsKinds(after, after.foreignKeys().stream())
+                .forEach((id, kind) -> heirs.put(id, new Mask(kind, false, false)));
+        case TableChange.Altered altered -> heirs.putAll(heirsIn(altered));
+        case TableChange.Dropped _ -> {}
       }
     }
+    heirs.keySet().removeIf(id -> recorded(id).filter(Mask::reviewed).isPresent());
     return heirs.isEmpty() ? policy : policy.with(heirs);
+  }
+
+  private Map<ColumnId, Mask> heirsIn(TableChange.Altered change) {
+    Table before = change.before();
+    Map<ColumnId, MaskKind> kinds = new HashMap<>();
+    change
+        .rows()
+        .valuesById()
+        .forEach((id, value) -> {
+          Column column = change.after().column(id);
+          if (column.generated() == null
+              && recorded(id).isEmpty()
+              && hiddenAmong(before, Exprs.columns(value).stream()).findAny().isPresent()) {
+            kinds.put(id, MaskKind.defaultFor(column.type()));
+          }
+        });
+    kinds.putAll(parentsKinds(change.after(), newKeys(change)));
+    Map<ColumnId, Mask> heirs = new HashMap<>();
+    kinds.forEach((id, kind) -> {
+      boolean shown = before.findColumn(id).filter(old -> !isSealed(before, old)).isPresent();
+      heirs.put(id, new Mask(kind, false, shown));
+    });
+    return heirs;
+  }
+
+  /** A foreign key's columns hold its parent's values, and join it only under the same mask. */
+  private Map<ColumnId, MaskKind> parentsKinds(Table table, Stream<ForeignKey> keys) {
+    Map<ColumnId, MaskKind> kinds = new HashMap<>();
+    keys.forEach(key -> {
+      for (int i = 0; i < key.columns().size(); i++) {
+        ColumnId child = key.columns().get(i);
+        recorded(key.referenced().get(i))
+            .filter(_ -> table.column(child).generated() == null)
+            .ifPresent(mask -> kinds.put(child, mask.kind()));
+      }
+    });
+    return kinds;
+  }
+
+  /** Returns the mask that hides a column, unless it has only the default of new ones. */
+  private Optional<Mask> recorded(ColumnId column) {
+    return Optional.ofNullable(policy).map(all -> all.columns().get(column)).filter(Mask::hides);
+  }
+
+  /** Names the tables whose rows branches will no longer show after a change of production. */
+  public List<String> withheldBy(SchemaChange change) {
+    var next = new Masks(after(change), histories);
+    return change.tables().stream()
+        .flatMap(table ->
+            switch (table) {
+              case TableChange.Created(Table after) -> Stream.of(after);
+              case TableChange.Altered(Table before, Table after, _) ->
+                  withholds(before) ? Stream.<Table>empty() : Stream.of(after);
+              case TableChange.Dropped _ -> Stream.<Table>empty();
+            })
+        .filter(next::withholds)
+        .map(Table::name)
+        .toList();
   }
 
   /** Names the masked columns on whose values the outcome of a change depends. */
