@@ -3,6 +3,7 @@ package io.anabranch.sql.bind;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.ArrayTyping;
 import io.anabranch.model.expr.Environment;
@@ -508,6 +509,13 @@ public final class Binder {
           name + " is not supported here",
           null,
           "A column's default can call nextval, with a constant name.");
+    }
+    if (name.equals("anabranch_few_keys") && !VersionGate.allows(7)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          name + " needs version 7, which the cluster does not use yet",
+          null,
+          "Run: anabranch upgrade finish");
     }
     Binder binder = name.equals("coalesce") ? forBranches() : this;
     Expr result =

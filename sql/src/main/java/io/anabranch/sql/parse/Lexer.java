@@ -99,6 +99,10 @@ final class Lexer {
     if (name.isEmpty()) {
       throw error("zero-length delimited identifier");
     }
+    // The wire protocol cannot carry one, but the HTTP API can.
+    if (name.indexOf('\0') >= 0) {
+      throw error("an identifier cannot hold a zero byte");
+    }
     return token(Kind.QUOTED_NAME, Names.clip(name, Names.MAX_BYTES), start);
   }
 

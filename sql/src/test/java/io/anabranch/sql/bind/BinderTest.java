@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.MaskCalls;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
@@ -82,6 +85,26 @@ class BinderTest {
             () -> new Binder(SCOPE, Parameters.none()).condition(Parser.parseTerm(sql), "WHERE"))
         .isInstanceOfSatisfying(
             SqlException.class, error -> assertThat(error.state()).isEqualTo(state));
+  }
+
+  @Test
+  void refusesFewKeysUntilVersion7IsUsed() {
+    VersionGate gate = VersionGate.unsaved(Release.VERSIONS);
+    gate.install();
+    try {
+      gate.raise(new VersionGate.Level(7, 6));
+      refuses("anabranch_few_keys(i < 5)", SqlState.FEATURE_NOT_SUPPORTED);
+      gate.raise(VersionGate.Level.of(7));
+      Term term = Parser.parseTerm("anabranch_few_keys(i < 5)");
+      assertThat(new Binder(SCOPE, Parameters.none()).bind(term).type()).isEqualTo(Type.BOOLEAN);
+    } finally {
+      VersionGate.unsaved(Release.VERSIONS).install();
+    }
+  }
+
+  @Test
+  void noNameReachesTheFunctionOfMasks() {
+    refuses("\"%s\"(s, 'HASH', 'key') = s".formatted(MaskCalls.FUNCTION), SqlState.SYNTAX_ERROR);
   }
 
   private static Column column(long id, String name, Type type) {
