@@ -137,9 +137,13 @@ public record ChangeLog(
     long high = last + 1;
     // Usually nothing needs trimming, which a first probe at the oldest entry shows.
     for (long probe = low; low < high; probe = low + (high - low) / 2) {
-      long keptBytes =
-          appendedBytes - (probe == first ? trimmedBytes : head(rocks, probe - 1).bytesThrough());
-      if (keptBytes > maxBytes || head(rocks, probe).epochMillis() < oldestEpochMillis) {
+      Head head = head(rocks, probe);
+      // A new leader's own count may be an estimate, which must not hide a log that is too large.
+      long bytesBefore =
+          probe == first
+              ? Math.min(trimmedBytes, head.bytesThrough())
+              : head(rocks, probe - 1).bytesThrough();
+      if (appendedBytes - bytesBefore > maxBytes || head.epochMillis() < oldestEpochMillis) {
         low = probe + 1;
       } else {
         high = probe;

@@ -196,6 +196,7 @@ class LoopReadsTest {
     rocks.families().flush();
     log = log.trim(new Writes(rocks), reads, 100);
     assertThat(log.extent()).isEqualTo(new LogExtent(101, 1000, 180_000));
+    assertThat(log.trimPoint(rocks, 185_000, 0)).as("190,000 are left in fact").isEqualTo(150);
     log = log.trim(new Writes(rocks), reads, log.trimPoint(rocks, 150_000, 0));
     assertThat(log.extent()).isEqualTo(new LogExtent(501, 1000, 150_000));
   }
