@@ -22,7 +22,14 @@ class BorrowedTimeTest {
   }
 
   @Test
-  void aStallEndsBorrowingForAHundredTimesAsLong() {
+  void aStallEndsBorrowingForAHundredTimesWhatItTookBeyondTenMilliseconds() {
+    borrowed.charge(0, 50 * MILLISECOND);
+    assertThat(borrowed.allows(4000 * MILLISECOND)).isFalse();
+    assertThat(borrowed.allows(4100 * MILLISECOND)).isTrue();
+  }
+
+  @Test
+  void aLongerStallEndsItForLonger() {
     borrowed.charge(0, 60 * MILLISECOND);
     assertThat(borrowed.allows(5000 * MILLISECOND)).isFalse();
     assertThat(borrowed.allows(5100 * MILLISECOND)).isTrue();
