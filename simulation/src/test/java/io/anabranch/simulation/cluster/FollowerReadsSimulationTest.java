@@ -22,10 +22,10 @@ import org.junit.jupiter.api.Test;
  * Followers serve all the reads that they can, under faults, swaps, a revert and moves, often from
  * slow disks. A count is kept in two rows for each of its owners. An even one has two owners, often
  * on different shards, and a transaction raises all. An odd one has one, and a lone write does.
+ * The plain race has only faults and swaps, and two owners for every count.
  */
 class FollowerReadsSimulationTest {
   private static final LogRetention RETENTION = new LogRetention(1 << 30, Duration.ofDays(1));
-  private static final int COUNTS = 6;
   private static final int WRITERS = 3;
   private static final int READERS = 6;
 
@@ -40,6 +40,20 @@ class FollowerReadsSimulationTest {
         "follower's read after a revert");
   }
 
+  @Test
+  void norWhenEveryWriteIsATransactionOfTwoOwners() {
+    Seeds.runInForks(12, Plain.class, "swap", "read on a follower");
+  }
+
+  private static final class Plain implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      try (var cluster = Cluster.sometimesBuildingAhead(world, RETENTION)) {
+        race(world, cluster, true);
+      }
+    }
+  }
+
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
@@ -47,10 +61,14 @@ class FollowerReadsSimulationTest {
           world.seed() % 3 == 0
               ? Cluster.sometimesBuildingAhead(world, RETENTION)
               : Cluster.movingCold(world, RETENTION, world.pick(List.of(0, 3, 16)))) {
-        cluster.machines().forEach(machine -> machine.readSharing = ReadSharing.ALWAYS);
-        world.run(Duration.ofMinutes(10), director -> new Race(world, cluster, director).run());
+        race(world, cluster, false);
       }
     }
+  }
+
+  private static void race(World world, Cluster cluster, boolean plain) {
+    cluster.machines().forEach(machine -> machine.readSharing = ReadSharing.ALWAYS);
+    world.run(Duration.ofMinutes(10), director -> new Race(world, cluster, director, plain).run());
   }
 
   private static final class Race {
@@ -58,33 +76,40 @@ class FollowerReadsSimulationTest {
     private final Cluster cluster;
     private final SimulatedProcess director;
     private final Client client;
-    private final int[] sent = new int[COUNTS];
+    private final boolean plain;
+    private final int counts;
+    private final int[] sent;
 
     /** The highest value that any client has been told of. */
-    private final int[] known = new int[COUNTS];
+    private final int[] known;
 
     private String stage = "before a swap";
     private int running;
     private boolean stopped;
 
-    Race(World world, Cluster cluster, SimulatedProcess director) {
+    Race(World world, Cluster cluster, SimulatedProcess director, boolean plain) {
       this.world = world;
       this.cluster = cluster;
       this.director = director;
+      this.plain = plain;
       client = new Client(world, cluster, director);
+      counts = plain ? 5 : 6;
+      sent = new int[counts];
+      known = new int[counts];
     }
 
     void run() {
       sql("CREATE TABLE counts (owner int, id int, n int, PRIMARY KEY (owner, id))");
       sql("CREATE INDEX ON counts (owner, n)");
       sql(
-          IntStream.range(0, 4 * COUNTS)
+          IntStream.range(0, 4 * counts)
               .mapToObj(i -> "(%d, %d, 0)".formatted(i / 2, i % 2))
               .collect(joining(", ", "INSERT INTO counts VALUES ", "")));
       List<Machine> production =
           cluster.machines().stream()
               .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
               .toList();
+      production.forEach(machine -> machine.onFailpoint((_, step) -> countStep(step)));
       cluster.network.listen((_, _, _, answer) -> countRead(answer));
       IntStream.range(0, WRITERS).forEach(_ -> repeat(this::write));
       IntStream.range(0, READERS).forEach(_ -> repeat(this::read));
@@ -93,21 +118,36 @@ class FollowerReadsSimulationTest {
       var faults =
           new Faults(world, cluster, world.chance(0.75) ? Exposure.ALL : Exposure.HANDOVERS);
       director.launch("faults", () -> faults.run(director, Duration.ofSeconds(12)));
-      var moved = director.spawn("operator", () -> world.seed() % 3 != 0 && drain(production));
-      for (String type : List.of("bigint", "numeric")) {
+      if (plain) {
+        swapTwice(production);
+      } else {
+        var moved = director.spawn("operator", () -> world.seed() % 3 != 0 && drain(production));
+        swapTwice(production);
         upsetSeveral(production);
-        client.merge("to-" + type, "ALTER TABLE counts ALTER n TYPE " + type);
-        stage = "after a swap";
+        client.finish(client.call(Endpoint.MERGE_REVERT, "to-numeric", Messages.Revert.PLAIN));
+        stage = "after a revert";
+        upsetSeveral(production);
+        director.await(moved);
       }
-      upsetSeveral(production);
-      client.finish(client.call(Endpoint.MERGE_REVERT, "to-numeric", Messages.Revert.PLAIN));
-      stage = "after a revert";
-      upsetSeveral(production);
-      director.await(moved);
       faults.stop();
       stopped = true;
       while (running > 0) {
         director.sleep(Duration.ofMillis(100));
+      }
+    }
+
+    private void swapTwice(List<Machine> production) {
+      for (String type : List.of("bigint", "numeric")) {
+        upsetSeveral(production);
+        client.merge("to-" + type, "ALTER TABLE counts ALTER n TYPE " + type);
+        world.count("swap");
+        stage = "after a swap";
+      }
+    }
+
+    private void countStep(String step) {
+      if (step.equals("read.follower")) {
+        world.count("read on a follower");
       }
     }
 
@@ -139,7 +179,9 @@ class FollowerReadsSimulationTest {
      */
     private void upset(Machine victim) {
       Duration length = world.between(Duration.ofMillis(200), Duration.ofMillis(1200));
-      victim.process().slowReads(Duration.ofMillis(world.pick(List.of(1, 10, 80))));
+      if (!plain) {
+        victim.process().slowReads(Duration.ofMillis(world.pick(List.of(1, 10, 80))));
+      }
       if (world.chance(0.5)) {
         List<?> peers = cluster.shardNodes().stream().map(node -> node.id).toList();
         cluster.network.cut(
@@ -174,7 +216,7 @@ class FollowerReadsSimulationTest {
     }
 
     private void write(SqlConnection connection) {
-      int count = world.random().nextInt(COUNTS);
+      int count = world.random().nextInt(counts);
       int least = known[count] + 1;
       sent[count]++;
       String raise = "UPDATE counts SET n = n + 1 WHERE owner = %d RETURNING n";
@@ -189,17 +231,19 @@ class FollowerReadsSimulationTest {
       saw(count, least, 2, rows);
     }
 
-    private static int owners(int count) {
-      return 2 - count % 2;
+    private int owners(int count) {
+      return plain ? 2 : 2 - count % 2;
     }
 
     /** Later reads begin the moment that one ends, and so race the commit that it has shown. */
     private void read(SqlConnection connection) {
-      int count = world.random().nextInt(COUNTS);
+      int count = world.random().nextInt(counts);
       for (int i = 0; i < 3; i++) {
         int owner = 2 * count + world.random().nextInt(owners(count));
         int least = known[count];
-        int kind = world.random().nextInt(11);
+        int kind = world.random().nextInt(plain ? 9 : 11);
+        // The plain race has no list of owners.
+        kind += plain && kind == 8 ? 1 : 0;
         String query =
             switch (kind) {
               case 0, 1 -> "SELECT n FROM counts WHERE owner = %d AND id = 0";
