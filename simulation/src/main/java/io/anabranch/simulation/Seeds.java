@@ -112,7 +112,8 @@ public final class Seeds {
     var first = new ArrayList<String>();
     var second = new ArrayList<String>();
     World world = once(seed, scenario, line -> first.add(summary(line)));
-    if (once(seed, scenario, line -> second.add(summary(line))).fingerprint()
+    if (world.isRepeatable()
+        && once(seed, scenario, line -> second.add(summary(line))).fingerprint()
         != world.fingerprint()) {
       int at =
           Arrays.mismatch(

@@ -54,6 +54,7 @@ public final class World {
   private long now;
   private long scheduled;
   private long fingerprint;
+  private boolean repeatable = true;
   private @Nullable Throwable failure;
   @Nullable SimulatedProcess running;
   private LongUnaryOperator countedBytes = LongUnaryOperator.identity();
@@ -203,6 +204,15 @@ public final class World {
    */
   public void priceEveryPieceAs(long bytes) {
     countedBytes = _ -> bytes;
+  }
+
+  /** Says that two runs of the seed may differ, so that they are not compared. */
+  public void forgoReplay() {
+    repeatable = false;
+  }
+
+  boolean isRepeatable() {
+    return repeatable;
   }
 
   long countedBytes(long bytes) {

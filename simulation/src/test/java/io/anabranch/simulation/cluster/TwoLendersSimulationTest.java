@@ -18,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -47,22 +49,43 @@ class TwoLendersSimulationTest {
 
   @Test
   void aBranchIsRightWhoeverSentItsFiles() {
+    play(EvenPieces.class);
+  }
+
+  @Test
+  void alsoWhenEachPieceIsPacedByItsSize() {
+    play(RealSizes.class);
+  }
+
+  private static void play(Class<? extends Consumer<World>> scenario) {
     Seeds.runInForks(
         Trouble.values().length,
-        Scenario.class,
+        scenario,
         "seed.second-lender",
         "seed.parts-mixed",
         "strike");
   }
 
-  private static final class Scenario implements Consumer<World> {
+  private static final class EvenPieces implements Consumer<World> {
     @Override
     public void accept(World world) {
       world.priceEveryPieceAs(16_000);
+      playIn(world);
+    }
+  }
+
+  private static final class RealSizes implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      world.forgoReplay();
+      playIn(world);
+    }
+  }
+
+  private static void playIn(World world) {
       try (var cluster = Cluster.moving(world, new LogRetention(1 << 30, Duration.ofDays(1)), 3)) {
         world.run(Duration.ofMinutes(10), director -> new Play(world, cluster, director).run());
       }
-    }
   }
 
   private static final class Play {
@@ -74,9 +97,13 @@ class TwoLendersSimulationTest {
     private final List<Machine> lenders = new ArrayList<>();
     private final Set<Machine> slow = new HashSet<>();
     private final SetMultimap<Integer, NodeId> borrowers = LinkedHashMultimap.create();
+
+    /** For each node that has begun to overtake, the shards whose leaders were slow just then. */
+    private final Map<NodeId, Set<Integer>> overtaking = new HashMap<>();
+
+    private final Map<Integer, NodeId> overtakers = new HashMap<>();
     private int strikesLeft = 3;
     private int mixed;
-    private int overtakings;
 
     Play(World world, Cluster cluster, SimulatedProcess director) {
       this.world = world;
@@ -122,9 +149,9 @@ class TwoLendersSimulationTest {
       // Each leader copies for itself, and only a crash or a follower that overtakes changes it.
       world.check(
           trouble == Trouble.CRASHED_RECEIVER
-              || borrowers.size() <= borrowers.keySet().size() + overtakings,
+              || borrowers.size() <= borrowers.keySet().size() + overtakers.size(),
           "production sends a shard's tables to one replica, and to one that overtakes it",
-          borrowers);
+          borrowers, overtakers);
     }
 
     /** Only pieces of files are answered with plain bytes. */
@@ -132,9 +159,25 @@ class TwoLendersSimulationTest {
       if (answer instanceof Bytes piece
           && piece.length() > 0
           && branchMachines().anyMatch(machine -> machine.id.equals(caller))
-          && branchMachines().noneMatch(machine -> machine.id.equals(server))) {
-        borrowers.put(group, caller);
+          && branchMachines().noneMatch(machine -> machine.id.equals(server))
+          && borrowers.put(group, caller)) {
+        // A node overtakes one shard at a time, so that is the next one for which it borrows.
+        Set<Integer> slowShards = overtaking.remove(caller);
+        if (slowShards != null && slowShards.contains(group)) {
+          overtakers.putIfAbsent(group, caller);
+          world.count("overtaker");
+        }
       }
+    }
+
+    /** A shard's first borrower is its leader. */
+    private Set<Integer> shardsOfSlowLeaders() {
+      return borrowers.keySet().stream()
+          .filter(shard -> {
+            NodeId leader = borrowers.get(shard).iterator().next();
+            return slow.stream().anyMatch(machine -> machine.id.equals(leader));
+          })
+          .collect(Collectors.toSet());
     }
 
     private Stream<Machine> branchMachines() {
@@ -172,8 +215,9 @@ class TwoLendersSimulationTest {
         slow.add(machine);
       } else if (step.equals("seed.second-lender")) {
         slow.remove(machine);
+      } else if (step.equals("seed.overtaking")) {
+        overtaking.put(machine.id, shardsOfSlowLeaders());
       }
-      overtakings += step.equals("seed.overtaking") ? 1 : 0;
       if (step.equals("seed.checkpointed")) {
         lenders.add(machine);
       } else if (step.equals("transfer.file-copied") && slow.contains(machine)) {
