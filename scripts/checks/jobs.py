@@ -22,7 +22,7 @@ PARTS = {
     "system/DamagedFilesTest": 3,
     "system/MergeLifeCycleTest": 2,
     "system/MovingReplicasTest": 2,
-    "system/RollingUpgradeTest": 4,
+    "system/RollingUpgradeTest": 5,
     "system/ShardFailoverTest": 2,
     "system/TransactionsMatchPostgresTest": 2,
     "system/backup/BackupDrillTest": 2,

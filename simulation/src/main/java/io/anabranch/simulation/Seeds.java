@@ -114,7 +114,7 @@ public final class Seeds {
     World world = once(seed, scenario, line -> first.add(summary(line)));
     if (world.isRepeatable()
         && once(seed, scenario, line -> second.add(summary(line))).fingerprint()
-        != world.fingerprint()) {
+            != world.fingerprint()) {
       int at =
           Arrays.mismatch(
               first.stream().map(Seeds::clock).toArray(),

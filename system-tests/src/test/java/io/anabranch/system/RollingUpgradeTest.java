@@ -114,6 +114,15 @@ class RollingUpgradeTest {
   }
 
   @Test
+  void theLastReleaseCopiesABranchFromThisBuildsLenders() throws Exception {
+    payments.during(() -> {
+      cluster.ok("restart", "production-1", "production-2", "production-3");
+      migrate("first");
+    });
+    assertBranch("first");
+  }
+
+  @Test
   void aNewCatalogAndGatewaysWorkWithTheLastShardNodes() throws Exception {
     payments.during(() -> {
       cluster.ok("restart", "production-gateway", "branch-gateway", "production-2", "branch-1");

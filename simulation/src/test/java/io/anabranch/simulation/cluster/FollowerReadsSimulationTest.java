@@ -21,8 +21,8 @@ import org.junit.jupiter.api.Test;
 /**
  * Followers serve all the reads that they can, under faults, swaps, a revert and moves, often from
  * slow disks. A count is kept in two rows for each of its owners. An even one has two owners, often
- * on different shards, and a transaction raises all. An odd one has one, and a lone write does.
- * The plain race has only faults and swaps, and two owners for every count.
+ * on different shards, and a transaction raises all. An odd one has one, and a lone write does. The
+ * plain race has only faults and swaps, and two owners for every count.
  */
 class FollowerReadsSimulationTest {
   private static final LogRetention RETENTION = new LogRetention(1 << 30, Duration.ofDays(1));

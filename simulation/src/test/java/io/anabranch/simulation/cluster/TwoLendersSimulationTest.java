@@ -59,11 +59,7 @@ class TwoLendersSimulationTest {
 
   private static void play(Class<? extends Consumer<World>> scenario) {
     Seeds.runInForks(
-        Trouble.values().length,
-        scenario,
-        "seed.second-lender",
-        "seed.parts-mixed",
-        "strike");
+        Trouble.values().length, scenario, "seed.second-lender", "seed.parts-mixed", "strike");
   }
 
   private static final class EvenPieces implements Consumer<World> {
@@ -83,9 +79,9 @@ class TwoLendersSimulationTest {
   }
 
   private static void playIn(World world) {
-      try (var cluster = Cluster.moving(world, new LogRetention(1 << 30, Duration.ofDays(1)), 3)) {
-        world.run(Duration.ofMinutes(10), director -> new Play(world, cluster, director).run());
-      }
+    try (var cluster = Cluster.moving(world, new LogRetention(1 << 30, Duration.ofDays(1)), 3)) {
+      world.run(Duration.ofMinutes(10), director -> new Play(world, cluster, director).run());
+    }
   }
 
   private static final class Play {
@@ -151,7 +147,8 @@ class TwoLendersSimulationTest {
           trouble == Trouble.CRASHED_RECEIVER
               || borrowers.size() <= borrowers.keySet().size() + overtakers.size(),
           "production sends a shard's tables to one replica, and to one that overtakes it",
-          borrowers, overtakers);
+          borrowers,
+          overtakers);
     }
 
     /** Only pieces of files are answered with plain bytes. */
