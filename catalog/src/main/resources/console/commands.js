@@ -52,15 +52,15 @@ function about(merge) {
 }
 
 /** Sets a check aside only after showing what it found, and only while it finds nothing else. */
-async function requestMerge(name) {
+async function requestMerge(name, options = {}) {
   const path = ["branches", name, "merge", "request"];
   for (let accepted; ; ) {
     try {
-      return await post(path, {});
+      return await post(path, options);
     } catch (problem) {
       if (!problem.waivers?.length) throw problem;
       if (problem.message === accepted) {
-        return post(path, Object.fromEntries(problem.waivers.map((waiver) => [waiver, true])));
+        return post(path, { ...options, ...Object.fromEntries(problem.waivers.map((waiver) => [waiver, true])) });
       }
       const questions = problem.waivers.map((waiver) => h("p", {}, WAIVERS[waiver]));
       if (!(await confirmed(note("warn", problem.message), questions))) throw problem;
@@ -94,8 +94,16 @@ export const hasEnded = (merge) => !merge || ENDED.includes(merge.state);
 
 async function finishMerge(name, merge) {
   const question = `Finish the merge of ${name}? It can then never be reverted, and what it dropped is gone.`;
-  if (await confirmed(h("p", {}, question), about(merge))) {
-    watchClosing("finish", name, merge, await post(["branches", name, "merge", "finish"], { id: merge.id }));
+  const overlap = merge.overlapping && h("p", {}, "Its old names and fills stop working.");
+  if (!(await confirmed(h("p", {}, question), overlap, about(merge)))) return;
+  const finish = async (body) =>
+    watchClosing("finish", name, merge, await post(["branches", name, "merge", "finish"], { id: merge.id, ...body }));
+  try {
+    await finish({});
+  } catch (problem) {
+    if (!problem.waivers?.includes("allow_breaking")) throw problem;
+    if (!(await confirmed(note("warn", problem.message), h("p", {}, "Finish all the same?")))) throw problem;
+    await finish({ allow_breaking: true });
   }
 }
 
@@ -106,12 +114,13 @@ export function command(label, run, kind, busy) {
   return h("button", { class: kind, name: label, disabled: busy() ? "" : undefined, onclick }, label);
 }
 
-/** The buttons of a merge that can still be reverted. In a list, they give its number. */
+/** The buttons of a merge that can still be reverted, or that overlaps. In a list, they give its number. */
 export function revertOrFinish(name, merge, { act, busy, may }, suffix = "") {
   if (merge.closing) return null;
   return (
-    merge.revertible_until && [
-      command(`Revert${suffix}`, () => act(() => revertMerge(name, merge, may("application"))), undefined, busy),
+    (merge.revertible_until || merge.overlapping) && [
+      merge.revertible_until &&
+        command(`Revert${suffix}`, () => act(() => revertMerge(name, merge, may("application"))), undefined, busy),
       command(`Finish${suffix}`, () => act(() => finishMerge(name, merge)), undefined, busy),
     ]
   );
@@ -141,7 +150,10 @@ export function commands(name, merge, diff, context) {
   function request() {
     if (diff.changes.length === 0) return null;
     if (!may("developer")) return quiet("A developer can request a merge.");
-    return button("Request merge", () => act(() => requestMerge(name)), "primary");
+    return [
+      button("Request merge", () => act(() => requestMerge(name)), "primary"),
+      button("Request with overlap", () => act(() => requestMerge(name, { overlap: true }))),
+    ];
   }
 
   async function allowBreaking() {

@@ -83,6 +83,7 @@ export function mergeCard(name, merge, diff, context) {
           note("warn", "That was the last merge. The changes below are not merged."),
         merge.revertible_until &&
           quiet(`It can be reverted until ${new Date(merge.revertible_until).toLocaleString()}.`),
+        merge.overlapping && quiet("Old names and fills work until it is finished."),
         merge.slowest_shard && outlook(merge),
         merge.stalled && note("bad", merge.stalled),
         closingNote(merge),

@@ -126,10 +126,10 @@ export async function mergesPage(context) {
     [
       "Still revertible",
       (merge) =>
-        merge.revertible_until &&
+        (merge.revertible_until || merge.overlapping) &&
         (context.may("approver") || [merge.requested_by, merge.owner].includes(context.me)
           ? h("div", { class: "row" }, revertOrFinish(merge.branch, merge, context, ` ${merge.id}`))
-          : "yes"),
+          : merge.revertible_until && "yes"),
     ],
   ];
   return card(

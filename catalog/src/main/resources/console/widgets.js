@@ -16,8 +16,12 @@ export function badge(state) {
 
 /** A merge that can no longer be reverted must not look like one that can. */
 export function mergeBadges(merge, conflicts) {
-  const finished = merge.state === "merged" && !merge.revertible_until && !merge.closing;
-  return [badge(conflicts ? "conflicts" : merge.closing?.reverts ? "reverting" : merge.state), finished && badge("finished")];
+  const finished = merge.state === "merged" && !merge.revertible_until && !merge.closing && !merge.overlapping;
+  return [
+    badge(conflicts ? "conflicts" : merge.closing?.reverts ? "reverting" : merge.state),
+    finished && badge("finished"),
+    merge.overlapping && badge("overlapping"),
+  ];
 }
 
 /** Says what a revert or a finish that is under way does, or waits for. */

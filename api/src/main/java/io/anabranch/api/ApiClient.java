@@ -285,10 +285,10 @@ public final class ApiClient {
   }
 
   public Operation finishMerge(String branch) {
-    return finishMerge(branch, Messages.Target.LATEST);
+    return finishMerge(branch, Messages.Finish.LATEST);
   }
 
-  public Operation finishMerge(String branch, Messages.Target merge) {
+  public Operation finishMerge(String branch, Messages.Finish merge) {
     return call(Endpoint.MERGE_FINISH, branch, merge);
   }
 

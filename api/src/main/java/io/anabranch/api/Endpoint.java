@@ -98,7 +98,9 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
   public static final Endpoint<Messages.Revert, Operation> MERGE_REVERT =
       new Endpoint<>(
           Method.POST, "/branches/{name}/merge/revert", Messages.Revert.class, Operation.class);
-  public static final Endpoint<Target, Operation> MERGE_FINISH = onMerge("finish", Operation.class);
+  public static final Endpoint<Messages.Finish, Operation> MERGE_FINISH =
+      new Endpoint<>(
+          Method.POST, "/branches/{name}/merge/finish", Messages.Finish.class, Operation.class);
   public static final Endpoint<Empty, MergeStatus> MERGE_WAIT =
       post("/branches/{name}/merge/wait", MergeStatus.class);
 

@@ -27,5 +27,6 @@ public record MergeHistory(List<Entry> merges) {
       boolean recorded,
       boolean conflicts,
       @Nullable String owner,
-      MergeStatus.@Nullable Closing closing) {}
+      MergeStatus.@Nullable Closing closing,
+      boolean overlapping) {}
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param revertibleUntil the earliest end of the chance to revert it; null if there is no chance
  * @param buildingAhead whether production is building it, or has built it, before it is applied
  * @param statements what an open merge would do to those that production has run; null from 0.5.0
+ * @param overlapping whether it has swapped, and old code works until it is finished
  */
 public record MergeStatus(
     State state,
@@ -56,7 +57,8 @@ public record MergeStatus(
     boolean buildingAhead,
     @Nullable Closing closing,
     @Nullable List<Statements.Finding> statements,
-    Statements.@Nullable Coverage statementsCovered) {
+    Statements.@Nullable Coverage statementsCovered,
+    boolean overlapping) {
   /** Starts the warning that names the gateways which were silent at the swap. */
   public static final String UNCHECKED = "Before the swap, no statements could be checked on: ";
 

@@ -48,12 +48,14 @@ public final class Messages {
    *
    * @param historyTables a migration tool's own tables, if they have unusual names
    * @param allowBreaking not sent while it is false, since an older catalog would refuse it
+   * @param overlap likewise
    */
   public record RequestMerge(
       boolean withoutRows,
       boolean repeat,
       @Nullable List<String> historyTables,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowBreaking) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowBreaking,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean overlap) {
     public static final RequestMerge CHECKED = new RequestMerge(false, false);
 
     public RequestMerge(boolean withoutRows, boolean repeat) {
@@ -61,12 +63,28 @@ public final class Messages {
     }
 
     public RequestMerge(boolean withoutRows, boolean repeat, @Nullable List<String> historyTables) {
-      this(withoutRows, repeat, historyTables, false);
+      this(withoutRows, repeat, historyTables, false, false);
     }
 
     public RequestMerge allowingBreaking() {
-      return new RequestMerge(withoutRows, repeat, historyTables, true);
+      return new RequestMerge(withoutRows, repeat, historyTables, true, overlap);
     }
+
+    public RequestMerge overlapping() {
+      return new RequestMerge(withoutRows, repeat, historyTables, allowBreaking, true);
+    }
+  }
+
+  /**
+   * Gives up a merge's revert, and ends its overlap.
+   *
+   * @param id as in {@link Target}
+   * @param allowBreaking even if statements still rely on the overlap; not sent while it is false
+   */
+  public record Finish(
+      @JsonDeserialize(using = NamingNumber.class) @Nullable Long id,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowBreaking) {
+    public static final Finish LATEST = new Finish(null, false);
   }
 
   /** Approves the diff that has this revision, or without one the diff that was requested. */

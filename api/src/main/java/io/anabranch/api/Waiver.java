@@ -12,5 +12,8 @@ public enum Waiver {
   REPEAT,
   /** Swaps although that breaks statements which production still runs. From version 7. */
   @WireTag(0x71a011)
-  ALLOW_BREAKING
+  ALLOW_BREAKING,
+  /** Keeps old names and fills working until the merge is finished. From version 7. */
+  @WireTag(0x71a012)
+  OVERLAP
 }

@@ -46,6 +46,10 @@ final class MergeCommand extends Subcommand {
               description = "Swap even if that breaks statements which production still runs.")
           boolean allowBreaking,
       @Option(
+              names = "--overlap",
+              description = "Keep old names and fills working, until 'merge finish'.")
+          boolean overlap,
+      @Option(
               names = "--history-table",
               paramLabel = "TABLE",
               description =
@@ -55,7 +59,8 @@ final class MergeCommand extends Subcommand {
         tool.client()
             .requestMerge(
                 branch,
-                new Messages.RequestMerge(withoutRows, repeat, historyTables, allowBreaking));
+                new Messages.RequestMerge(
+                    withoutRows, repeat, historyTables, allowBreaking, overlap));
     tool.print(merge, Reports::mergeRequest);
     return exitCode(merge);
   }
@@ -157,9 +162,14 @@ final class MergeCommand extends Subcommand {
 
   @Command(
       name = "finish",
-      description = "Give up the chance to revert a merge, and free its disk.")
+      description =
+          "Give up the chance to revert a merge, free its disk, and end its overlap. Exits 3 while statements rely on that.")
   void finish(
       @Parameters(paramLabel = "NAME") String branch,
+      @Option(
+              names = "--allow-breaking",
+              description = "Even if statements still rely on its overlap.")
+          boolean allowBreaking,
       @Option(
               names = "--id",
               paramLabel = "N",
@@ -168,7 +178,7 @@ final class MergeCommand extends Subcommand {
     ApiClient client = tool.client();
     conclude(
         client,
-        client.finishMerge(branch, new Messages.Target(id)),
+        client.finishMerge(branch, new Messages.Finish(id, allowBreaking)),
         "Nothing is kept for a revert of that merge of " + branch + " any more.");
   }
 
@@ -240,7 +250,7 @@ final class MergeCommand extends Subcommand {
         tool.client().merges(),
         history ->
             Words.table(
-                "ID,BRANCH,STATE,REQUESTED BY,APPROVED BY,APPLIED BY,ENDED,REVERTIBLE UNTIL,CHANGES",
+                "ID,BRANCH,STATE,REQUESTED BY,APPROVED BY,APPLIED BY,ENDED,REVERTIBLE UNTIL,OVERLAP,CHANGES",
                 history.merges(),
                 merge ->
                     Arrays.asList(
@@ -252,6 +262,7 @@ final class MergeCommand extends Subcommand {
                         merge.appliedBy(),
                         merge.endedAt(),
                         merge.revertibleUntil(),
+                        merge.overlapping() ? "yes" : null,
                         merge.changes().stream().map(Diff.Change::object).distinct().toList())));
   }
 

@@ -277,6 +277,11 @@ final class Reports {
     if (merge.revertibleUntil() != null) {
       text.append(" It can be reverted until ").append(merge.revertibleUntil()).append('.');
     }
+    if (merge.overlapping()) {
+      text.append(" Old code works until: anabranch merge finish ")
+          .append(merge.branch())
+          .append('.');
+    }
     if (!merge.waitingFor().isEmpty()) {
       text.append(" It waits for: ").append(String.join(", ", merge.waitingFor())).append('.');
     }

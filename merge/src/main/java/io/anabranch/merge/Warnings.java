@@ -22,10 +22,20 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What an approver should know about a change that is otherwise valid. */
-final class Warnings {
+public final class Warnings {
+  private static final String OLD_NAME_FAILS = "Statements that use the old name will fail.";
+  private static final String OMISSION_FAILS = "Inserts that omit it will fail.";
+
   static final String ADDED_AGAIN = " is dropped and added again";
 
   private Warnings() {}
+
+  /** Returns a warning as it holds for a merge with an overlap. */
+  public static String withOverlap(String warning) {
+    return warning
+        .replace(OLD_NAME_FAILS, "The old name works until the merge is finished.")
+        .replace(OMISSION_FAILS, "Inserts that omit it will fail, unless the overlap fills it.");
+  }
 
   static List<String> about(SchemaChange change) {
     return change.tables().stream()
@@ -68,7 +78,7 @@ final class Warnings {
   private static Stream<String> renames(TableChange.Altered change) {
     Table before = change.before();
     Table after = change.after();
-    String renamed = "%s is renamed to %s. Statements that use the old name will fail.";
+    String renamed = "%s is renamed to %s. " + OLD_NAME_FAILS;
     return Stream.concat(
         before.name().equals(after.name())
             ? Stream.empty()
@@ -91,8 +101,8 @@ final class Warnings {
                 && column.hasNoDefault()
                 && change.before().findColumn(column.id()).isEmpty())
         .map(column ->
-            "Column %s.%s is new, NOT NULL and without a default. Inserts that omit it will fail."
-                .formatted(change.after().name(), column.name()));
+            "Column %s.%s is new, NOT NULL and without a default. %s"
+                .formatted(change.after().name(), column.name(), OMISSION_FAILS));
   }
 
   /** Someone who puts another column first in the key may expect the rows to move. */

@@ -91,7 +91,7 @@ final class HeadStartDriver {
           || !queue.isUnwanted(task, change)) {
         throw new Stopped(Failure.CANCELLED);
       }
-      KeptMerge kept = Keeping.keep(draft, change, seed);
+      KeptMerge kept = Keeping.keep(draft, now.merge(mergeId), change, seed);
       long id = draft.nextOrder();
       draft.put(task.with(new Task.BuildAhead(mergeId, kept)));
       draft.put(
@@ -153,6 +153,7 @@ final class HeadStartDriver {
     if (heir.cancelled()
         || MergeDriver.isBeingRebased(state, merge)
         || !MergeDriver.gives(diff, StoredChanges.visible(built.plan().change()))
+        || !Overlapping.asRequested(merge, kept.change()).equals(kept.change())
         || !Keeping.storedMerge(state, kept.change()).equals(built.plan().change())
         || !Objects.equals(built.seeding(), SeedCourier.parents(leader, state, merge, diff))
         || !Approvals.uncovered(state, merge, diff).isEmpty()

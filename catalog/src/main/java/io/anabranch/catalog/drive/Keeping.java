@@ -26,6 +26,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.protocol.SwitchPlan;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,6 +50,7 @@ final class Keeping {
    * Returns a change as the shards make it. It drops whatever its tables kept for earlier merges.
    */
   static SchemaChange stored(CatalogState state, SchemaChange change) {
+    Overlapping.requireFree(state, change);
     Map<TableId, Table> tables = new HashMap<>();
     overlapping(state, change).forEach(window -> tables.putAll(window.kept().storedTables()));
     return StoredChanges.startingFrom(tables, change);
@@ -68,16 +70,36 @@ final class Keeping {
     CatalogState state = draft.state();
     long version = state.production().current().version();
     RevertWindow window = state.windows().get(mergeId);
+    Merge merge = state.merge(mergeId);
     if (window == null || window.length().isZero()) {
-      return new SwitchPlan(version, storedMerge(state, change), null);
+      SchemaChange asked = asRequested(state, merge, change, change);
+      var overlap = new KeptMerge(asked);
+      if (!overlap.overlappingTables().isEmpty()) {
+        draft.put(RevertWindow.wanted(mergeId, Duration.ZERO).with(overlap).lapsed());
+      }
+      return new SwitchPlan(version, storedMerge(state, asked), null);
     }
-    KeptMerge kept = keep(draft, change, seed);
+    KeptMerge kept = keep(draft, merge, change, seed);
     draft.put(window.with(kept));
     return revertible(state, kept);
   }
 
-  static KeptMerge keep(Draft draft, SchemaChange change, long seed) {
-    return KeptMerge.of(change, marked(draft.state(), change), draft::nextNumber, now(draft), seed);
+  static KeptMerge keep(Draft draft, Merge merge, SchemaChange change, long seed) {
+    KeptMerge kept =
+        KeptMerge.of(change, marked(draft.state(), change), draft::nextNumber, now(draft), seed);
+    return new KeptMerge(asRequested(draft.state(), merge, change, kept.change()));
+  }
+
+  /** Production may have changed since the request, so that the merge can overlap no longer. */
+  private static SchemaChange asRequested(
+      CatalogState state, Merge merge, SchemaChange visible, SchemaChange stored) {
+    if (Overlapping.isRequested(merge)) {
+      Overlapping.obstacle(state, merge.branchName(), visible)
+          .ifPresent(reason -> {
+            throw new Stopped(Failure.refused(reason));
+          });
+    }
+    return Overlapping.asRequested(merge, stored);
   }
 
   private static List<Reference> marked(CatalogState state, SchemaChange change) {

@@ -231,7 +231,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     Merge next = timed(next(before, built));
     Traffic.Clearance clearance =
         next.state() == State.SWAPPING
-            ? leader.traffic().atSwap(term.state().production().current(), visibleChange(), next)
+            ? leader.traffic().atSwap(Overlapping.schema(term.state()), visibleChange(), next)
             : Traffic.Clearance.FREE;
     Merge after =
         clearance.hold() == null

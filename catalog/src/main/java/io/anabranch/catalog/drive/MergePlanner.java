@@ -92,7 +92,9 @@ public final class MergePlanner {
     requireClean(branch, diff);
     ImportGuard.requireMergeable(state, branch, diff, HistoryScript.NONE);
     CounterRoom.require(leader, diff.forProduction());
-    Map<TableId, TableCost> costs = costsOf(Keeping.foreseen(state, branch, diff.forProduction()));
+    SchemaChange foreseen = Keeping.foreseen(state, branch, diff.forProduction());
+    Overlapping.requireFree(state, foreseen);
+    Map<TableId, TableCost> costs = costsOf(foreseen);
     // Until it is applied, the estimate must not tell how real values make the rows grow.
     boolean applied = state.latestMerge(branch.id()).filter(Merge::isUnderWay).isPresent();
     List<Sizes> sizes = measure(leader, costs, applied ? Masks.NONE : state.masks());

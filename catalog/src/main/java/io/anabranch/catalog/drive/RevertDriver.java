@@ -91,6 +91,7 @@ final class RevertDriver implements SwitchDriver.Owner {
       draft.end(task.done());
       return true;
     }
+    Overlapping.requireFreeBut(state, plan.change(), command.mergeId());
     var queue = new ProductionQueue(state);
     List<Task> ahead = queue.ahead(task, plan.change()).toList();
     for (Task other : ahead) {
@@ -114,10 +115,18 @@ final class RevertDriver implements SwitchDriver.Owner {
   /** Returns null if nothing is kept on the shards. */
   private @Nullable SwitchPlan finish(CatalogState state) {
     RevertWindow window = state.windows().get(command.mergeId());
-    SchemaChange change = window == null ? SchemaChange.NONE : window.kept().finish();
+    SchemaChange change =
+        window == null
+            ? SchemaChange.NONE
+            : leavesOverlap(window) ? window.kept().lapse() : window.kept().finish();
     return change.isEmpty()
         ? null
         : new SwitchPlan(state.production().current().version(), change, null);
+  }
+
+  /** Only a user ends an overlap. */
+  private boolean leavesOverlap(RevertWindow window) {
+    return window.overlaps() && task.user().equals(Expiry.SYSTEM_USER);
   }
 
   private static void refuseBeside(Merge other) {
@@ -217,6 +226,13 @@ final class RevertDriver implements SwitchDriver.Owner {
 
   @Override
   public void swapped(Draft draft, Switch change, SwitchReport report) {
+    RevertWindow window = draft.state().windows().get(command.mergeId());
+    if (window != null && leavesOverlap(window)) {
+      Keeping.swapped(draft, change.plan().change());
+      draft.put(window.lapsed());
+      draft.end(task.done());
+      return;
+    }
     audit(draft);
 
     Keeping.close(draft, command.mergeId(), task.user());
@@ -252,7 +268,9 @@ final class RevertDriver implements SwitchDriver.Owner {
               + (revert.discardsNewData() ? " (discarding new data)" : "");
       draft.audit(task.user(), "merge.revert", branch, detail.strip());
     } else if (!task.user().equals(Expiry.SYSTEM_USER)) {
-      draft.audit(task.user(), "merge.finish", branch, "");
+      boolean forced =
+          command instanceof Task.FinishMerge finish && finish.allowsBreaking() != null;
+      draft.audit(task.user(), "merge.finish", branch, forced ? "allow_breaking" : "");
     }
   }
 }

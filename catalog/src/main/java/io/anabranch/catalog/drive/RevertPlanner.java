@@ -20,7 +20,6 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TypeChange;
 import io.anabranch.model.expr.Environment;
-import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Dependencies;
 import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.ForeignKey;
@@ -122,11 +121,7 @@ public final class RevertPlanner {
   /** Returns what a revert does to other objects than tables, or throws {@link Stopped}. */
   static SchemaChange definitionsBack(String branch, RevertWindow window, Schema present) {
     Schema reverted = reverted(window.kept(), present);
-    requireFreeNames(
-        branch,
-        Stream.concat(
-            reverted.tables().stream().flatMap(Table::relationNames),
-            reverted.definitions().stream().filter(Definition::isRelation).map(Definition::name)));
+    requireFreeNames(branch, reverted.relationNames());
     requireFreeNames(
         branch,
         Streams.concat(

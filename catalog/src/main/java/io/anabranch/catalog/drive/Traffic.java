@@ -10,6 +10,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeId;
@@ -26,6 +27,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -81,7 +83,9 @@ public final class Traffic {
 
   /** Returns the findings of a merge's change. Without a request, no statement is live. */
   public Statements ofMerge(Schema production, SchemaChange change, @Nullable Merge open) {
-    return survey(new Check(production, change, false, null), liveWithin(open));
+    return survey(
+        new Check(production, Overlapping.asRequested(open, change), false, null),
+        liveWithin(open));
   }
 
   public Statements ofRevert(Schema production, SchemaChange change) {
@@ -97,9 +101,10 @@ public final class Traffic {
     }
     Duration within = liveWithin(merge);
     Map<NodeId, Optional<Checked>> answers =
-        gather(new Check(production, change, false, within), PATIENCE_OF_A_SWAP);
-    List<Finding> live =
-        findings(answers, within, scheduler.epochMillis()).stream().filter(Finding::live).toList();
+        gather(
+            new Check(production, Overlapping.asRequested(merge, change), false, within),
+            PATIENCE_OF_A_SWAP);
+    List<Finding> live = live(answers, within);
     return new Clearance(
         live.isEmpty() ? null : refusal(merge.branchName(), live),
         answers.entrySet().stream()
@@ -108,42 +113,70 @@ public final class Traffic {
             .toList());
   }
 
+  /** Says why a merge's overlap cannot end yet, if a statement has lately relied on it. */
+  public Optional<Failure> atFinish(Schema production, RevertWindow window, String branch) {
+    Duration within = liveSince(Objects.requireNonNull(window.opened()));
+    var check = new Check(production, window.kept().overlapAlone().finish(), false, within);
+    List<Finding> live = live(gather(check, PATIENCE_OF_A_SWAP), within);
+    return live.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            Failure.refusedUnless(
+                Set.of(Waiver.ALLOW_BREAKING),
+"""
+statements that production still runs rely on the overlap of %1$s
+%2$s%3$sDeploy code without them, and a minute after the last has run: anabranch merge finish %1$s
+To finish all the same, add --allow-breaking\
+"""
+                    .formatted(
+                        branch, named(live), live.size() > MOST_NAMED ? "  and more\n" : "")));
+  }
+
+  private List<Finding> live(Map<NodeId, Optional<Checked>> answers, Duration within) {
+    return findings(answers, within, scheduler.epochMillis()).stream()
+        .filter(Finding::live)
+        .toList();
+  }
+
   private static boolean isComplete(Optional<Checked> answer) {
     return answer.filter(each -> each.pending() == 0).isPresent();
   }
 
   /** Gateways say how long ago a statement ran, so their clocks need not agree with this one. */
   private Duration liveWithin(@Nullable Merge merge) {
-    if (merge == null) {
-      return Duration.ZERO;
-    }
-    long sinceRequest =
-        scheduler.epochMillis() - merge.signatures().requested().time().toEpochMilli();
-    return sinceRequest < 0 ? LIVE : Duration.ofMillis(Math.min(sinceRequest, LIVE.toMillis()));
+    return merge == null ? Duration.ZERO : liveSince(merge.signatures().requested().time());
+  }
+
+  private Duration liveSince(Instant start) {
+    long passed = scheduler.epochMillis() - start.toEpochMilli();
+    return passed < 0 ? LIVE : Duration.ofMillis(Math.min(passed, LIVE.toMillis()));
+  }
+
+  private static String named(List<Finding> live) {
+    return live.stream()
+        .limit(MOST_NAMED)
+        .map(each ->
+            "  %s\n    %s: %s (run by %s)\n"
+                .formatted(
+                    Ascii.truncate(each.sql(), LONGEST_NAMED, "..."),
+                    Ascii.toLowerCase(each.finding().name()),
+                    each.reason(),
+                    String.join(", ", each.users())))
+        .collect(Collectors.joining());
   }
 
   private static Failure refusal(String branch, List<Finding> live) {
-    String named =
-        live.stream()
-            .limit(MOST_NAMED)
-            .map(each ->
-                "  %s\n    %s: %s (run by %s)\n"
-                    .formatted(
-                        Ascii.truncate(each.sql(), LONGEST_NAMED, "..."),
-                        Ascii.toLowerCase(each.finding().name()),
-                        each.reason(),
-                        String.join(", ", each.users())))
-            .collect(Collectors.joining());
     return Failure.refusedUnless(
         Set.of(Waiver.ALLOW_BREAKING),
         """
         the merge of %1$s is built, and would break statements that production still runs
         %2$s%3$sDeploy code without them, and a minute after the last has run: anabranch merge apply %1$s
+        To keep old names and fills working, cancel it, and run: anabranch merge request %1$s --overlap
         To swap all the same, have this approved, and apply it: anabranch merge request %1$s --allow-breaking\
         """
             .formatted(
                 branch,
-                named,
+                named(live),
                 live.size() > MOST_NAMED
                     ? "  and more; see: anabranch diff " + branch + "\n"
                     : ""));

@@ -27,6 +27,9 @@ final class WindowExpiry {
     term.update(draft -> {
       ages.tick(draft.state().windows().keySet());
       for (RevertWindow window : draft.state().windows().values()) {
+        if (window.overlaps() && window.equals(window.lapsed())) {
+          continue;
+        }
         if (window.isSwapped()) {
           grow(draft, window, ages.ageOf(window.mergeId(), window.age()));
         } else if (!draft.state().merge(window.mergeId()).isOpen()) {
@@ -42,7 +45,7 @@ final class WindowExpiry {
       draft.put(finishing(window, draft.nextNumber()));
       draft.audit(
           Expiry.SYSTEM_USER,
-          "merge.finish",
+          window.overlaps() ? "merge.lapse" : "merge.finish",
           draft.state().merge(window.mergeId()).branchName(),
           over ? "expired" : "a later change took one of its tables");
     } else if (AgeCounter.isWorthLogging(age, window.age(), window.length())) {
@@ -64,7 +67,7 @@ final class WindowExpiry {
         DatabaseId.PRODUCTION,
         CatalogState.PRODUCTION_NAME,
         Expiry.SYSTEM_USER,
-        new Task.FinishMerge(window.mergeId()),
+        new Task.FinishMerge(window.mergeId(), null),
         false);
   }
 }

@@ -249,7 +249,7 @@ public final class ApiService {
     routes.add(
         Endpoint.MERGE_FINISH,
         REVIEWERS,
-        (caller, name, target) -> operations.follow(commands.finish(caller, name, target.id())));
+        (caller, name, request) -> operations.follow(commands.finish(caller, name, request)));
   }
 
   private static void addAccounts(Routes routes, Accounts accounts) {

@@ -9,6 +9,7 @@ import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.Overlapping;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Cascades;
@@ -53,10 +54,10 @@ final class BackfillPlanner {
     }
     RelationName name = write.table().name();
     CatalogState state = leader.term().state();
-    Schema schema = state.production().current();
+    Schema schema = Overlapping.schema(state);
     Table table =
         schema
-            .findTable(name.name())
+            .findAnswering(name.name())
             .filter(name::standsFor)
             .orElseThrow(() -> bad("production has no table " + name));
     if (write instanceof Write.Update update) {

@@ -70,11 +70,21 @@ final class BackfillReads {
     names = Syntax.all(write, Term.Name.class);
     stars = Syntax.all(write, Term.Star.class);
     joins = Syntax.all(write, Query.Join.class);
-    assigned =
+    List<ColumnId> given =
         Syntax.all(write, Write.Assignment.class).stream()
             .flatMap(assignment -> table.findColumn(assignment.column()).stream())
+            .map(Column::id)
             .toList();
-    own = Read.of(table, column -> isNamed(write.table().alias(), column));
+    assigned =
+        Stream.concat(given.stream(), table.overlapping().afterUpdateOf(given).keySet().stream())
+            .map(table::column)
+            .toList();
+    own =
+        Read.of(
+            table,
+            column ->
+                isNamed(write.table().alias(), spelling(table, column))
+                    || isNamed(write.table().alias(), column.name()));
     Syntax.all(write, Query.FromTable.class).stream().skip(1).forEach(this::add);
   }
 
@@ -116,8 +126,9 @@ final class BackfillReads {
   String meaning() {
     Set<String> lines = new TreeSet<>();
     for (Read read : reads().toList()) {
-      lines.add(read.table().name() + "=" + read.table().id().value());
-      read.columns().forEach(column -> lines.add(column.name() + "=" + column.id().value()));
+      lines.add(spelling(read.table()) + "=" + read.table().id().value());
+      read.columns()
+          .forEach(column -> lines.add(spelling(read.table(), column) + "=" + column.id().value()));
     }
     views.forEach(view -> lines.add(view.name() + "=" + view.text()));
     return Hashing.sha256().hashUnencodedChars(lines.toString()).toString();
@@ -142,13 +153,15 @@ final class BackfillReads {
 
   private void add(Query.FromTable item) {
     schema
-        .findTable(item.name().name())
+        .findAnswering(item.name().name())
         .ifPresent(table ->
             others.add(
                 Read.of(
                     table,
                     column ->
-                        stars.contains(new Term.Star(null)) || isNamed(item.alias(), column))));
+                        stars.contains(new Term.Star(null))
+                            || isNamed(item.alias(), spelling(table, column))
+                            || isNamed(item.alias(), column.name()))));
     schema.all(View.class).stream().filter(item.name()::standsFor).forEach(this::add);
   }
 
@@ -165,11 +178,32 @@ final class BackfillReads {
     }
   }
 
-  private boolean isNamed(String alias, Column column) {
-    return names.contains(new Term.Name(null, column.name()))
-        || names.contains(new Term.Name(alias, column.name()))
+  /** Returns a table's old name if the statement uses that, and else its name. */
+  private String spelling(Table table) {
+    return Syntax.all(write, Query.FromTable.class).stream()
+        .map(item -> item.name().name())
+        .filter(table::answersTo)
+        .findFirst()
+        .orElse(table.name());
+  }
+
+  private String spelling(Table table, Column column) {
+    return table
+        .overlapping()
+        .oldNameOf(column.id())
+        .filter(old ->
+            Stream.concat(
+                    names.stream().map(Term.Name::name),
+                    joins.stream().flatMap(join -> join.using().stream()))
+                .anyMatch(old::equals))
+        .orElse(column.name());
+  }
+
+  private boolean isNamed(String alias, String column) {
+    return names.contains(new Term.Name(null, column))
+        || names.contains(new Term.Name(alias, column))
         || names.contains(new Term.Name(null, alias))
         || stars.contains(new Term.Star(alias))
-        || joins.stream().anyMatch(join -> join.natural() || join.using().contains(column.name()));
+        || joins.stream().anyMatch(join -> join.natural() || join.using().contains(column));
   }
 }

@@ -12,6 +12,7 @@ import io.anabranch.catalog.drive.HistoryCourier;
 import io.anabranch.catalog.drive.ImportGuard;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
+import io.anabranch.catalog.drive.Overlapping;
 import io.anabranch.catalog.drive.Stopped;
 import io.anabranch.catalog.state.Act;
 import io.anabranch.catalog.state.Branch;
@@ -75,6 +76,9 @@ final class MergeCommands {
     CatalogState state = awaitAdoption(name);
     Branch branch = Guards.startedBranch(state, name);
     Optional<Merge> open = state.latestMerge(branch.id()).filter(Merge::isOpen);
+    if (request.overlap()) {
+      requireMayOverlap(open);
+    }
     // Before that version no statement holds a merge.
     boolean allowBreaking = request.allowBreaking() && VersionGate.allows(TrafficRequests.VERSION);
     if (allowBreaking && open.filter(Merge::isUnderWay).isPresent()) {
@@ -94,6 +98,9 @@ final class MergeCommands {
     if (allowBreaking) {
       waived.add(Waiver.ALLOW_BREAKING);
     }
+    if (request.overlap()) {
+      waived.add(Waiver.OVERLAP);
+    }
     Set<String> historyTables = historyTables(state, branch, request);
     open.ifPresent(merge -> historyTables.addAll(merge.review().historyTables()));
     if (state.attempting(branch.id()).isPresent()) {
@@ -105,6 +112,12 @@ final class MergeCommands {
       MergeResult diff = state.diff(branch);
       ImportGuard.requireMergeable(state, branch, diff, script);
       MergePlanner.requireClean(branch, diff);
+      if (waived.contains(Waiver.OVERLAP)) {
+        Overlapping.obstacle(state, name, diff.forProduction())
+            .ifPresent(reason -> {
+              throw Guards.refused(reason);
+            });
+      }
       // Each asks all shards several times, and no head start begins before both have ended.
       CompletableFuture<Review> reviewing =
           leader
@@ -121,6 +134,19 @@ final class MergeCommands {
     } catch (Stopped refusal) {
       return open(caller, branch, merge -> merge.stopped(refusal.failure(), term.now()));
     }
+  }
+
+  /** The overlap is part of the tables that the shards build. */
+  private static void requireMayOverlap(Optional<Merge> open) {
+    if (!VersionGate.allows(7)) {
+      throw Guards.refused("no merge can overlap yet; run: anabranch upgrade finish");
+    }
+    open.filter(merge -> merge.isUnderWay() && !merge.review().waived().contains(Waiver.OVERLAP))
+        .ifPresent(merge -> {
+          throw Guards.refused(
+              "the merge of %1$s was applied without an overlap; request it again after: anabranch merge cancel %1$s"
+                  .formatted(merge.branchName()));
+        });
   }
 
   /**

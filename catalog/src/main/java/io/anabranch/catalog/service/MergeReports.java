@@ -16,6 +16,7 @@ import io.anabranch.catalog.drive.Forecast;
 import io.anabranch.catalog.drive.HistoryCourier;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
+import io.anabranch.catalog.drive.Overlapping;
 import io.anabranch.catalog.drive.ProgressBoard;
 import io.anabranch.catalog.drive.Refusals;
 import io.anabranch.catalog.drive.RevertPlanner;
@@ -102,7 +103,9 @@ final class MergeReports {
                 SeedCourier.conflicts(state, branch).stream(),
                 Refusals.conflictsOf(diff).stream())
             .toList(),
-        Stream.concat(Approvals.warnings(state, branch, diff).stream(), review.warnings().stream())
+        Stream.concat(
+                Approvals.warnings(state, branch, diff).stream().map(review::restated),
+                review.warnings().stream())
             .toList(),
         tables,
         Approvals.revision(branch, Approvals.scope(state, branch, diff), review),
@@ -114,7 +117,7 @@ final class MergeReports {
 
   private Statements statements(CatalogState state, MergeResult diff, @Nullable Merge open) {
     return diff.isClean()
-        ? leader.traffic().ofMerge(state.production().current(), diff.forProduction(), open)
+        ? leader.traffic().ofMerge(Overlapping.schema(state), diff.forProduction(), open)
         : Statements.NONE;
   }
 
@@ -134,7 +137,10 @@ final class MergeReports {
     RevertWindow window = mergeId == null ? null : state.windows().get(mergeId);
     Schema present = state.production().current();
     return window != null && RevertPlanner.hasChance(window, present)
-        ? leader.traffic().ofRevert(present, RevertPlanner.visibleRevert(window.kept(), present))
+        ? leader
+            .traffic()
+            .ofRevert(
+                Overlapping.schema(state), RevertPlanner.visibleRevert(window.kept(), present))
         : Statements.NONE;
   }
 
@@ -306,7 +312,8 @@ final class MergeReports {
                   Optional.ofNullable(state.branches().get(merge.branch()))
                       .map(branch -> branch.created().user())
                       .orElse(null),
-                  closing(state, merge));
+                  closing(state, merge),
+                  Overlapping.lasts(state, merge.id()));
             })
             .toList());
   }
@@ -377,7 +384,8 @@ final class MergeReports {
         headStart.isPresent(),
         closing(state, merge),
         found.findings(),
-        found.coverage());
+        found.coverage(),
+        Overlapping.lasts(state, merge.id()));
   }
 
   private MergeStatus.@Nullable Closing closing(CatalogState state, Merge merge) {
@@ -425,6 +433,7 @@ final class MergeReports {
   private static List<String> warnings(CatalogState state, Merge merge) {
     List<String> warnings =
         new ArrayList<>(merge.state() == State.REVERTED ? List.of() : merge.proposal().warnings());
+    warnings.replaceAll(merge.review()::restated);
     warnings.addAll(merge.review().warnings());
     Review.Rows rows = merge.review().rows();
     if (rows != null) {

@@ -6,6 +6,8 @@ import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.Overlapping;
+import io.anabranch.catalog.drive.Stopped;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
@@ -28,9 +30,11 @@ final class RevertCommands {
   private static final Duration LONGEST_KEEP = Duration.ofDays(30);
   private static final int MOST_FILLS = 1_600;
 
+  private final Leader leader;
   private final CatalogTerm term;
 
   RevertCommands(Leader leader) {
+    this.leader = leader;
     this.term = leader.term();
   }
 
@@ -53,6 +57,7 @@ final class RevertCommands {
       }
     } else if (seconds != null
         && window != null
+        && !window.superseded()
         && (window.planned() != null || !draft.state().switches().containsKey(merge.taskId()))) {
       setLength(draft, caller, merge, window, Duration.ofSeconds(seconds));
     } else if (seconds != null && seconds > 0) {
@@ -106,8 +111,31 @@ final class RevertCommands {
   }
 
   /** Returns the id of the operation. */
-  String finish(Caller caller, String name, @Nullable Long id) {
-    return submit(caller, name, id, "finish", Task.FinishMerge::new);
+  String finish(Caller caller, String name, Messages.Finish request) {
+    CatalogState state = term.state();
+    if (caller.earlier(state).isPresent()) {
+      return caller.taskId();
+    }
+    Merge merge = target(caller, state, name, request.id(), "finish");
+    RevertWindow window = state.windows().get(merge.id());
+    boolean overlaps = window != null && window.overlaps();
+    if (window != null && overlaps && !request.allowBreaking()) {
+      leader
+          .traffic()
+          .atFinish(Overlapping.schema(state), window, name)
+          .ifPresent(relied -> {
+            throw new Stopped(relied);
+          });
+    }
+    Boolean forced = overlaps && request.allowBreaking() ? true : null;
+    return submit(caller, name, merge.id(), "finish", id -> new Task.FinishMerge(id, forced));
+  }
+
+  private static Merge target(
+      Caller caller, CatalogState state, String name, @Nullable Long id, String verb) {
+    Merge merge = id == null ? lastSwapped(state, name) : named(state, name, id);
+    requireSteward(caller, state, merge, verb);
+    return merge;
   }
 
   private String submit(
@@ -119,9 +147,7 @@ final class RevertCommands {
     caller.once(
         term,
         draft -> {
-          CatalogState state = draft.state();
-          Merge merge = id == null ? lastSwapped(state, name) : named(state, name, id);
-          requireSteward(caller, state, merge, verb);
+          Merge merge = target(caller, draft.state(), name, id, verb);
           Guards.enqueue(
               draft,
               new Task(

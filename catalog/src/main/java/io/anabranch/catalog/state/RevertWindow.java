@@ -49,6 +49,17 @@ public record RevertWindow(
     return isSwapped() && !superseded;
   }
 
+  /** Returns whether production still serves the code from before the merge. */
+  public boolean overlaps() {
+    return isSwapped() && !kept().overlappingTables().isEmpty();
+  }
+
+  /** Returns the window once it keeps nothing but the overlap. */
+  public RevertWindow lapsed() {
+    return new RevertWindow(
+        mergeId, length, kept().overlapAlone(), opened, age, true, strayed, lostNeeds);
+  }
+
   public Instant ends() {
     return Objects.requireNonNull(opened).plus(length);
   }

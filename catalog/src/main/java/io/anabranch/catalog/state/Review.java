@@ -2,6 +2,7 @@ package io.anabranch.catalog.state;
 
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Waiver;
+import io.anabranch.merge.Warnings;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import java.util.ArrayList;
@@ -136,11 +137,20 @@ public record Review(
     return waivingUsers == null ? Set.of() : waivingUsers;
   }
 
+  /** Returns a diff's warning as it holds under this review. */
+  public String restated(String warning) {
+    return waived.contains(Waiver.OVERLAP) ? Warnings.withOverlap(warning) : warning;
+  }
+
   /** Returns a sentence for each thing that needs a waiver, or that the request set aside. */
   public List<String> warnings() {
     List<String> warnings = new ArrayList<>(repeats);
     if (waived.contains(Waiver.ALLOW_BREAKING)) {
       warnings.add("The request allows the merge to break statements that production still runs.");
+    }
+    if (waived.contains(Waiver.OVERLAP)) {
+      warnings.add(
+          "The request asks for an overlap: old names and fills work from the swap until merge finish, and no other change can take those tables.");
     }
     warnings.addAll(script().warnings());
     historyTables().stream()

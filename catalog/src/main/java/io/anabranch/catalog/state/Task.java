@@ -153,9 +153,14 @@ public record Task(
   public record RevertMerge(long mergeId, List<String> fills, boolean discardsNewData)
       implements CloseWindow {}
 
-  /** Frees what was kept for a merge's revert. */
+  /**
+   * Frees what was kept for a merge's revert. A user's also ends the merge's overlap.
+   *
+   * @param allowsBreaking true if it ends an overlap whatever relies on that; otherwise null
+   */
   @WireTag(0x7e4a22)
-  public record FinishMerge(long mergeId) implements CloseWindow {}
+  public record FinishMerge(long mergeId, @Nullable Boolean allowsBreaking)
+      implements CloseWindow {}
 
   /** How a task ended. */
   public record Result(

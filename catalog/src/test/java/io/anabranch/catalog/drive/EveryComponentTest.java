@@ -405,10 +405,12 @@ class EveryComponentTest {
             }));
   }
 
-  /** An object with another id is another object, and a version is no part of a diff. */
+  /**
+   * An object with another id is another object, and a version or an overlap is no part of a diff.
+   */
   private static Stream<RecordComponent> components(Class<?> type) {
     return Stream.of(type.getRecordComponents())
-        .filter(each -> !each.getName().matches("id|version"));
+        .filter(each -> !each.getName().matches("id|version|overlap"));
   }
 
   private static String name(RecordComponent component) {

@@ -16,9 +16,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The columns that a change computes from others, which nothing does after its swap. */
+/**
+ * The columns that a change computes from others, or whose overlap it ends, and which nothing
+ * computes after its swap.
+ */
 final class Fills {
-  private record Fill(Table table, Column column, Set<ColumnId> inputs) {}
+  private record Fill(Table table, Column column, Set<ColumnId> inputs, String until) {}
 
   private enum Default {
     NONE,
@@ -41,8 +44,11 @@ final class Fills {
       if (table instanceof TableChange.Altered altered) {
         Map<ColumnId, Expr> values = altered.rows().valuesById();
         for (Column column : altered.after().visibleColumns()) {
-          Expr value = values.get(column.id());
-          if (value != null && column.generated() == null) {
+          Expr value =
+              altered.before().overlapping().fillOf(column.id()).orElse(values.get(column.id()));
+          if (value != null
+              && column.generated() == null
+              && altered.after().overlapping().fillOf(column.id()).isEmpty()) {
             add(altered, column, value);
           }
         }
@@ -61,7 +67,12 @@ final class Fills {
     }
     inputs.remove(column.id());
     if (!inputs.isEmpty()) {
-      all.add(new Fill(change.after(), column, inputs));
+      all.add(
+          new Fill(
+              change.after(),
+              column,
+              inputs,
+              change.before().overlap() == null ? "swap" : "finish"));
     }
   }
 
@@ -74,8 +85,12 @@ final class Fills {
             Stream.concat(write.given().stream(), defaulted(write, fill.column()))
                 .filter(given -> fill.inputs().contains(given.id()))
                 .map(given ->
-                    "it writes %1$s.%2$s and not %1$s.%3$s, which is filled from it only until the swap"
-                        .formatted(fill.table().name(), given.name(), fill.column().name())));
+                    "it writes %1$s.%2$s and not %1$s.%3$s, which is filled from it only until the %4$s"
+                        .formatted(
+                            fill.table().name(),
+                            given.name(),
+                            fill.column().name(),
+                            fill.until())));
   }
 
   /** Returns the columns to which an insert gives defaults that the filled one's cannot follow. */

@@ -56,6 +56,7 @@ final class Judge {
     this.fills = new Fills(reverts ? SchemaChange.NONE : change);
     for (TableChange table : change.tables()) {
       before.findTable(table.id()).ifPresent(old -> names.add(old.name()));
+      before.findTable(table.id()).map(old -> old.overlapping().oldName()).ifPresent(names::add);
     }
     change
         .types()

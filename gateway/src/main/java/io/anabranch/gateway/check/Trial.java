@@ -6,6 +6,7 @@ import io.anabranch.gateway.copy.CopyOut;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.plan.Planner;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +41,14 @@ record Trial(
       Table table, boolean inserts, List<Column> given, List<Column> nulls, boolean byPosition) {
     /** Returns the columns that get NULL since it does not list them. */
     List<Column> omitted() {
+      Set<ColumnId> refilled =
+          table
+              .overlapping()
+              .afterInsertOf(given.stream().map(Column::id).toList(), table)
+              .keySet();
       return table.columns().stream()
           .filter(column -> inserts && column.hasNoDefault() && !given.contains(column))
+          .filter(column -> !refilled.contains(column.id()))
           .toList();
     }
   }

@@ -27,6 +27,12 @@ public final class CopyColumns {
     return columns.stream().filter(column -> column.generated() == null).toList();
   }
 
+  /** Returns their names as the statement has them, which during an overlap may be old ones. */
+  static List<String> names(Table table, List<String> written) {
+    List<Column> columns = of(table, written);
+    return written.isEmpty() ? columns.stream().map(Column::name).toList() : written;
+  }
+
   static void requireAmong(List<String> copied, List<String> named, String option) {
     for (String name : named) {
       if (!copied.contains(name)) {

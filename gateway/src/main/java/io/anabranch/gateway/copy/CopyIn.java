@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Exchange;
+import io.anabranch.gateway.exec.Refills;
 import io.anabranch.gateway.exec.RowBatch;
 import io.anabranch.gateway.exec.ShardStep;
 import io.anabranch.gateway.plan.Planner;
@@ -86,6 +87,8 @@ public final class CopyIn {
   private final Copy.Options options;
   private final Table table;
   private final List<Column> columns;
+  private final List<String> names;
+  private final Refills refills;
   private final int[] positions;
   private final RowBatch.Target target;
   private final Schema schema;
@@ -112,6 +115,8 @@ public final class CopyIn {
     session.work().requireUnchanged(table.id());
     session.work().requireNotImported(schema, Set.of(table.id()));
     this.columns = CopyColumns.of(table, statement.columns());
+    this.names = CopyColumns.names(table, statement.columns());
+    this.refills = Refills.of(table, columns);
     this.positions = columns.stream().mapToInt(column -> table.position(column.id())).toArray();
     this.target = new RowBatch.Target(table);
     this.plan =
@@ -119,8 +124,8 @@ public final class CopyIn {
     this.delivery =
         new Delivery(session, plan, alone, (error, line) -> new BadLine(error, line, ""));
     this.zone = session.settings().zone();
-    CopyColumns.requireAmong(names(), options.forceNotNull(), "FORCE_NOT_NULL");
-    CopyColumns.requireAmong(names(), options.forceNull(), "FORCE_NULL");
+    CopyColumns.requireAmong(names, options.forceNotNull(), "FORCE_NOT_NULL");
+    CopyColumns.requireAmong(names, options.forceNull(), "FORCE_NULL");
   }
 
   /** Asks the client for its data, inserts all of it, and returns the number of rows. */
@@ -132,7 +137,7 @@ public final class CopyIn {
     RecordReader records =
         options.format() == Copy.Format.BINARY
             ? new BinaryReader(chunks, memory)
-            : new LineReader(chunks, memory, options, names());
+            : new LineReader(chunks, memory, options, names);
     ParameterSlots slots = new ParameterSlots(0);
     List<Formula> defaults =
         Formula.all(
@@ -207,7 +212,7 @@ public final class CopyIn {
             for (int position : defaulted) {
               values[position] = defaults.get(position).evaluate(execution);
             }
-            batch.add(Arrays.asList(values), line);
+            batch.add(refills.applyTo(Arrays.asList(values)), line);
           } catch (SqlException e) {
             throw new BadLine(e, line, "");
           }
@@ -276,7 +281,7 @@ public final class CopyIn {
   private boolean readHeader(RecordReader records) {
     boolean found = records.next();
     if (options.header() == Copy.Header.MATCHED) {
-      CopyColumns.requireHeader(names(), found ? records.texts() : List.of());
+      CopyColumns.requireHeader(names, found ? records.texts() : List.of());
     }
     return found;
   }
@@ -323,10 +328,6 @@ public final class CopyIn {
             ? BinaryFormat.parse(type, Arrays.copyOfRange(bytes, start, end))
             : TextFormat.parse(type, Texts.fromUtf8(bytes, start, end - start), zone),
         false);
-  }
-
-  private List<String> names() {
-    return columns.stream().map(Column::name).toList();
   }
 
   private static Optional<ByteBuffer> nextChunk(MessageReader input) {

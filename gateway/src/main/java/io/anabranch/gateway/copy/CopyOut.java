@@ -60,8 +60,8 @@ public final class CopyOut {
   /** Returns the query that reads what a COPY of a table gives. */
   public static Query query(Copy.TableOut copy, Table table) {
     List<Query.Output> outputs =
-        CopyColumns.of(table, copy.columns()).stream()
-            .map(column -> new Query.Output(new Term.Name(null, column.name()), column.name()))
+        CopyColumns.names(table, copy.columns()).stream()
+            .map(name -> new Query.Output(new Term.Name(null, name), name))
             .toList();
     return Query.of(outputs, new Query.FromTable(copy.table(), copy.table().name()));
   }

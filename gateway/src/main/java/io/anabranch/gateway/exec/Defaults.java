@@ -109,7 +109,7 @@ public final class Defaults {
   public static List<Column> columns(Table table, List<String> names) {
     Set<String> seen = new HashSet<>();
     for (String name : names) {
-      if (!seen.add(name)) {
+      if (!seen.add(table.findColumn(name).map(Column::name).orElse(name))) {
         throw new SqlException(
             SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
       }

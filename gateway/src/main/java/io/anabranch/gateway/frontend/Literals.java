@@ -79,7 +79,7 @@ final class Literals {
   private @Nullable Term condition(Query.FromTable from, @Nullable Term where) {
     boolean plainIndexes =
         schema
-            .findTable(from.name().name())
+            .findAnswering(from.name().name())
             .filter(table ->
                 table.indexes().stream()
                     .allMatch(index ->

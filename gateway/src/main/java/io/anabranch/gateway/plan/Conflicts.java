@@ -44,7 +44,7 @@ record Conflicts(
     }
     Names names = target.names();
     List<IndexId> arbiters = arbiters(target.row(), clause, names.binder());
-    List<Expr.Parameter> excluded = names.addRow("excluded", NewTablePlanner.columns(table));
+    List<Expr.Parameter> excluded = names.addRow("excluded", NewTablePlanner.columns(table), table);
     return new Conflicts(
         true,
         arbiters,

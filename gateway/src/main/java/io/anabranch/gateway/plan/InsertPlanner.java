@@ -7,6 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.gateway.exec.Refills;
 import io.anabranch.gateway.exec.RowBatch;
 import io.anabranch.gateway.exec.ShardStep;
 import io.anabranch.gateway.session.PendingSeeds;
@@ -37,7 +38,9 @@ import io.anabranch.sql.syntax.Write;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -192,7 +195,9 @@ final class InsertPlanner {
   private Relation values(List<List<Term>> rows) {
     Binder binder = names.binder();
     List<Formula> fallback = Formula.all(defaults);
-    List<List<Formula>> formulas = new ArrayList<>();
+    record Row(List<Formula> formulas, Refills refills) {}
+    List<Row> formulas = new ArrayList<>();
+    Map<List<Integer>, Refills> refills = new HashMap<>();
     for (List<Term> terms : rows) {
       checkWidth(terms.size());
       // A copy of all columns for each row could be a thousand times the statement's size.
@@ -210,12 +215,16 @@ final class InsertPlanner {
         }
       }
 
-      formulas.add(new SparseRow(row.buildOrThrow(), fallback));
+      formulas.add(
+          new Row(
+              new SparseRow(row.buildOrThrow(), fallback),
+              refills.computeIfAbsent(given, _ -> Refills.of(table, columns))));
     }
     return execution ->
         RowSource.of(
             com.google.common.collect.Lists.transform(
-                formulas, row -> Formula.evaluate(row, execution)));
+                formulas,
+                row -> row.refills().applyTo(Formula.evaluate(row.formulas(), execution))));
   }
 
   /** The formulas of a row of VALUES, which shares those of the columns that it leaves out. */
@@ -255,6 +264,7 @@ final class InsertPlanner {
       }
     }
     List<Formula> formulas = Formula.all(row);
+    Refills refills = Refills.of(table, targets.subList(0, registers.size()));
     Step step = planning.placer().plan(source.node());
     inputs.add(step);
     // A query of tables is read to its end first, or it might meet the rows that it inserts.
@@ -272,7 +282,7 @@ final class InsertPlanner {
         rows.open(execution)
             .map(found -> {
               execution.load(registers, found);
-              return Formula.evaluate(formulas, execution);
+              return refills.applyTo(Formula.evaluate(formulas, execution));
             });
   }
 

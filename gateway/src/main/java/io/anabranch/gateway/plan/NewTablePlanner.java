@@ -64,7 +64,7 @@ final class NewTablePlanner {
     this.outer = outer;
     this.table = table;
     this.names = outer.inner();
-    this.registers = names.addRow(write.table().alias(), asFirstItem(columns(table)));
+    this.registers = names.addRow(write.table().alias(), asFirstItem(columns(table)), table);
     Map<ColumnId, Expr> values = new HashMap<>();
     for (int i = 0; i < registers.size(); i++) {
       values.put(table.columns().get(i).id(), registers.get(i));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -175,11 +176,42 @@ public record KeptMerge(SchemaChange change) {
    * hide nothing too, since the shards keep trees for them.
    */
   public SchemaChange finish() {
+    return freeing(Hidden::strip);
+  }
+
+  /** Does the same, and leaves the overlap. */
+  public SchemaChange lapse() {
+    return freeing(Hidden::forGateways);
+  }
+
+  /** Returns its stored tables that still serve old code. */
+  public List<Table> overlappingTables() {
+    return change.tables().stream()
+        .flatMap(table ->
+            table instanceof TableChange.Altered altered && altered.after().overlap() != null
+                ? Stream.of(altered.after())
+                : Stream.empty())
+        .toList();
+  }
+
+  /** Returns what is still kept after a {@link #lapse}. */
+  public KeptMerge overlapAlone() {
+    return new KeptMerge(
+        new SchemaChange(
+            overlappingTables().stream()
+                .map(Hidden::forGateways)
+                .<TableChange>map(table ->
+                    new TableChange.Altered(
+                        Hidden.strip(table), table, RowMapping.identity(table.layout())))
+                .toList()));
+  }
+
+  private SchemaChange freeing(UnaryOperator<Table> left) {
     List<TableChange> tables = new ArrayList<>();
     for (TableChange table : change.tables()) {
       if (table instanceof TableChange.Altered altered) {
         Table stored = altered.after();
-        Table shown = Hidden.strip(stored);
+        Table shown = left.apply(stored);
         tables.add(
             Hidden.is(stored)
                 ? new TableChange.Dropped(stored)

@@ -220,10 +220,35 @@ record KeptTable(TableChange.Altered merged, Table stored) {
     }
     Column present = merged.after().column(old.id());
     var unchanged = new Expr.When(new Expr.And(List.of(found, hasMergedValue(present))), kept);
-    Expr solved = orElse(unchanged, Preimages.of(forward, old, present, intact), old, fill);
+    Expr solved =
+        orElse(unchanged, ifRefilled(old, Preimages.of(forward, old, present, intact)), old, fill);
     return RowMapping.isSmall(solved)
         ? solved
         : orElse(unchanged, Preimages.unknown(old, present), old, fill);
+  }
+
+  /**
+   * A value that the overlap would compute stays if it can, since old code may have written it too.
+   */
+  private Expr ifRefilled(Column old, Expr otherwise) {
+    Column present = merged.after().column(old.id());
+    Expr back =
+        present.type().equals(old.type())
+            ? present.reference()
+            : stored.column(oldName(old)).reference();
+    return refilled(present)
+        .map(value -> new Expr.When(same(present.reference(), value), back))
+        .<Expr>map(when -> new Expr.Case(old.type(), List.of(when), otherwise))
+        .orElse(otherwise);
+  }
+
+  /** Returns what the overlap would give a column of the row as it is now. */
+  private Optional<Expr> refilled(Column column) {
+    return stored
+        .overlapping()
+        .fillOf(column.id())
+        .map(
+            value -> new Expr.OnError(Unpinned.settle(value), Exprs.constant(column.type(), null)));
   }
 
   private static Expr orElse(Expr.When unchanged, Expr preimage, Column old, @Nullable Expr fill) {
@@ -252,7 +277,10 @@ record KeptTable(TableChange.Altered merged, Table stored) {
           return new Reversal.Requirement(
               stored.id(),
               new Expr.Or(
-                  untouched.distinct().map(value -> same(added.reference(), value)).toList()),
+                  Stream.concat(untouched, refilled(added).stream())
+                      .distinct()
+                      .map(value -> same(added.reference(), value))
+                      .toList()),
               "column \"%s\" has a value that was written since the merge".formatted(added.name()));
         })
         .toList();

@@ -71,7 +71,7 @@ public final class StoredChanges {
   }
 
   private static boolean hidesAnything(Table table) {
-    return Hidden.is(table) || Hidden.hasColumns(table);
+    return Hidden.is(table) || Hidden.hasExtras(table);
   }
 
   private static Stream<TableChange> visible(TableChange change) {
@@ -96,7 +96,7 @@ public final class StoredChanges {
    */
   public static TableChange.Altered visibleColumns(TableChange.Altered stored) {
     TableChange.Altered change = Narrowings.plain(stored);
-    if (!Hidden.hasColumns(change.before()) && !Hidden.hasColumns(change.after())) {
+    if (!Hidden.hasExtras(change.before()) && !Hidden.hasExtras(change.after())) {
       return change;
     }
     Table before = Hidden.strip(change.before());

@@ -1,6 +1,7 @@
 package io.anabranch.model.schema;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -59,18 +60,36 @@ public final class Hidden {
             table, table.name(), Stream.concat(table.columns().stream(), hidden.stream()).toList());
   }
 
-  /** Returns a table without its hidden columns. */
+  /** Returns whether a table has what {@link #strip} takes. */
+  public static boolean hasExtras(Table table) {
+    return hasColumns(table) || table.overlap() != null;
+  }
+
+  /** Returns a table without its hidden columns and its {@link Overlap}. */
   public static Table strip(Table table) {
+    return forGateways(table.overlap() == null ? table : table.with(Overlap.NONE));
+  }
+
+  /** Returns a table without its hidden columns. */
+  public static Table forGateways(Table table) {
     return hasColumns(table)
         ? copy(table, table.name(), table.columns().stream().filter(column -> !is(column)).toList())
         : table;
   }
 
-  /** Returns a schema as clients and branches see it. */
+  /** Returns a schema as the catalog and branches see it. */
   public static Schema strip(Schema schema) {
-    return schema.tables().stream().anyMatch(table -> is(table) || hasColumns(table))
-        ? schema.withTables(
-            schema.tables().stream().filter(table -> !is(table)).map(Hidden::strip).toList())
+    return shown(schema, Hidden::strip);
+  }
+
+  /** Returns a schema as statements see it. */
+  public static Schema forGateways(Schema schema) {
+    return shown(schema, Hidden::forGateways);
+  }
+
+  private static Schema shown(Schema schema, UnaryOperator<Table> show) {
+    return schema.tables().stream().anyMatch(table -> is(table) || hasExtras(table))
+        ? schema.withTables(schema.tables().stream().filter(table -> !is(table)).map(show).toList())
         : schema;
   }
 

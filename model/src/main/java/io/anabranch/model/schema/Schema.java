@@ -105,6 +105,18 @@ public record Schema(
     return tables.stream().filter(table -> table.name().equals(name)).findFirst();
   }
 
+  /** Finds the table that a statement names, which during an overlap may be by its old name. */
+  public Optional<Table> findAnswering(String name) {
+    return tables.stream().filter(table -> table.answersTo(name)).findFirst();
+  }
+
+  /** Returns the names that its tables, indexes, views and sequences take. */
+  public Stream<String> relationNames() {
+    return Stream.concat(
+        tables.stream().flatMap(Table::relationNames),
+        definitions().stream().filter(Definition::isRelation).map(Definition::name));
+  }
+
   public Optional<Table> findTable(TableId id) {
     for (Table table : tables) {
       if (table.id().equals(id)) {

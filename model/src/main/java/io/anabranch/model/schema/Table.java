@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsharded true if all its rows live on shard 0, so that any of its columns can be unique;
  *     otherwise null
  * @param foreignKeys oldest first
+ * @param overlap null unless old code may still use it
  */
 @EncodedOnce
 @Shared
@@ -37,7 +38,9 @@ public record Table(
     List<Check> checks,
     @Nullable String namespace,
     @Nullable Boolean unsharded,
-    @Nullable List<ForeignKey> foreignKeys) {
+    @Nullable List<ForeignKey> foreignKeys,
+    @Nullable Overlap overlap) {
+
   public Table {
     columns = List.copyOf(columns);
     indexes = List.copyOf(indexes);
@@ -59,7 +62,8 @@ public record Table(
       List<Check> checks,
       @Nullable String namespace,
       @Nullable Boolean unsharded) {
-    this(id, name, columns, primaryKey, shardKey, indexes, checks, namespace, unsharded, null);
+    this(
+        id, name, columns, primaryKey, shardKey, indexes, checks, namespace, unsharded, null, null);
   }
 
   @Override
@@ -69,7 +73,41 @@ public record Table(
 
   public Table withForeignKeys(List<ForeignKey> keys) {
     return new Table(
-        id, name, columns, primaryKey, shardKey, indexes, checks, namespace, unsharded, keys);
+        id,
+        name,
+        columns,
+        primaryKey,
+        shardKey,
+        indexes,
+        checks,
+        namespace,
+        unsharded,
+        keys,
+        overlap);
+  }
+
+  public Overlap overlapping() {
+    return overlap == null ? Overlap.NONE : overlap;
+  }
+
+  public Table with(Overlap next) {
+    return new Table(
+        id,
+        name,
+        columns,
+        primaryKey,
+        shardKey,
+        indexes,
+        checks,
+        namespace,
+        unsharded,
+        foreignKeys,
+        next.equals(Overlap.NONE) ? null : next);
+  }
+
+  /** Returns whether a statement may call it so. */
+  public boolean answersTo(String written) {
+    return name.equals(written) || written.equals(overlapping().oldName());
   }
 
   public Optional<ForeignKey> findForeignKey(long keyId) {
@@ -95,7 +133,8 @@ public record Table(
         newChecks,
         namespace,
         unsharded,
-        foreignKeys);
+        foreignKeys,
+        overlap);
   }
 
   public String schemaName() {
@@ -181,7 +220,13 @@ public record Table(
         hasPrimaryKey() ? null : true);
   }
 
+  /** Finds a column by its name, or during an overlap by its old one. */
   public Optional<Column> findColumn(String columnName) {
+    for (Overlap.Alias alias : overlapping().aliases()) {
+      if (alias.name().equals(columnName)) {
+        return findColumn(alias.column());
+      }
+    }
     return columns.stream().filter(column -> column.name().equals(columnName)).findFirst();
   }
 

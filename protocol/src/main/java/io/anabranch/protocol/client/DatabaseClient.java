@@ -134,7 +134,7 @@ public final class DatabaseClient {
     if (cached != null && cached.version() >= shown.version()) {
       return cached;
     }
-    Schema visible = Hidden.strip(shown);
+    Schema visible = Hidden.forGateways(shown);
     schema = visible;
     return visible;
   }

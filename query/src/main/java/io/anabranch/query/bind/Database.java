@@ -79,7 +79,7 @@ public interface Database {
   /** Returns the user's table with this name, or fails as PostgreSQL does. */
   static Table table(Schema schema, RelationName name) {
     return schema
-        .findTable(name.name())
+        .findAnswering(name.name())
         .filter(name::standsFor)
         .orElseThrow(() -> noTable(schema, name));
   }

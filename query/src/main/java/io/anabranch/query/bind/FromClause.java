@@ -203,8 +203,7 @@ public final class FromClause {
     Binder.checkCancelled();
     Table table = row.table();
     Map<ColumnId, Integer> numbers = table.numbers();
-    return new Names.Range(
-        alias,
+    List<Names.Attribute> attributes =
         Streams.zip(
                 table.columns().stream(),
                 row.variables().stream(),
@@ -218,8 +217,8 @@ public final class FromClause {
                             new ResultColumn.Place(List.of(item), column.id())),
                         variable,
                         !numbers.containsKey(column.id())))
-            .toList(),
-        row.key());
+            .toList();
+    return new Names.Range(alias, Names.withOldNames(attributes, table), row.key());
   }
 
   Item bound(Query.Source source) {
@@ -430,6 +429,12 @@ public final class FromClause {
   static Names.Attribute usingColumn(Item item, String name, String side) {
     List<Names.Attribute> found =
         item.visible().stream().filter(each -> !each.hidden() && each.name().equals(name)).toList();
+    if (found.isEmpty()) {
+      found =
+          item.visible().stream()
+              .filter(each -> each.isOldName() && each.name().equals(name))
+              .toList();
+    }
     if (found.size() == 1) {
       return found.getFirst();
     }

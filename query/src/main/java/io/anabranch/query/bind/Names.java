@@ -3,6 +3,8 @@ package io.anabranch.query.bind;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Overlap;
+import io.anabranch.model.schema.Table;
 import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Scope;
@@ -29,6 +31,11 @@ public final class Names implements Scope {
 
     String name() {
       return column.name();
+    }
+
+    /** The other hidden columns have no number. */
+    boolean isOldName() {
+      return hidden && column.origin() != null && column.origin().number() > 0;
     }
   }
 
@@ -108,15 +115,35 @@ public final class Names implements Scope {
     return this;
   }
 
-  /** Adds a row of these columns, and returns their variables. */
-  public List<Expr.Parameter> addRow(String alias, List<ResultColumn> columns) {
+  /** Adds a row of a table's columns, and returns their variables. */
+  public List<Expr.Parameter> addRow(String alias, List<ResultColumn> columns, Table table) {
     List<Expr.Parameter> variables = slots().registers(ResultColumn.types(columns));
     List<Attribute> attributes =
-        IntStream.range(0, columns.size())
-            .mapToObj(i -> new Attribute(columns.get(i).placedAt(i), variables.get(i)))
-            .toList();
+        withOldNames(
+            IntStream.range(0, columns.size())
+                .mapToObj(i -> new Attribute(columns.get(i).placedAt(i), variables.get(i)))
+                .toList(),
+            table);
     add(List.of(new Range(alias, attributes, List.of())), attributes);
     return variables;
+  }
+
+  /** Returns a table's columns, and then a hidden one for each old name of its overlap. */
+  static List<Attribute> withOldNames(List<Attribute> columns, Table table) {
+    if (table.overlap() == null) {
+      return columns;
+    }
+    List<Attribute> all = new ArrayList<>(columns);
+    for (Overlap.Alias old : table.overlapping().aliases()) {
+      Attribute present = columns.get(table.position(old.column()));
+      ResultColumn column = present.column();
+      all.add(
+          new Attribute(
+              new ResultColumn(old.name(), column.type(), column.origin(), column.place()),
+              present.value(),
+              true));
+    }
+    return all;
   }
 
   /** Gives a name to what binds each mention of a WITH query. */

@@ -142,8 +142,9 @@ final class KeyTables {
 
   private Bytes assign(TableRules rules, ForeignKey key, Duty.Vacated duty, Bytes row) {
     List<@Nullable Object> values = rules.codec().decode(row);
-    for (ColumnId id :
-        duty.isDelete() && !key.setOnDelete().isEmpty() ? key.setOnDelete() : key.columns()) {
+    List<ColumnId> updated =
+        duty.isDelete() && !key.setOnDelete().isEmpty() ? key.setOnDelete() : key.columns();
+    for (ColumnId id : updated) {
       Column column = rules.table().column(id);
       Object value = null;
       if (duty.action() == ForeignKey.Action.CASCADE) {
@@ -157,7 +158,7 @@ final class KeyTables {
       }
       values.set(rules.field(id), value == null ? null : Values.fit(column.type(), value, false));
     }
-    return rules.codec().encode(values);
+    return rules.refill(rules.codec().encode(values), updated);
   }
 
   private TableRules rules(TableId table) {

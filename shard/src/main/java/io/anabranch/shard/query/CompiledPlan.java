@@ -60,6 +60,7 @@ public final class CompiledPlan {
   private final Evaluator[] keys;
   private final List<Evaluator> aggregated;
   private final ComputedFields setters;
+  private final @Nullable ComputedFields refills;
   private final boolean assignsShardKey;
   private final boolean volatileCondition;
   private final long heapBytes;
@@ -189,6 +190,9 @@ public final class CompiledPlan {
             parts.assignments().stream()
                 .collect(
                     Collectors.toMap(Assignment::column, Assignment::value, (_, last) -> last)));
+    this.refills =
+        ComputedFields.ofOverlap(
+            table, parts.assignments().stream().map(Assignment::column).toList());
   }
 
   /**
@@ -311,7 +315,8 @@ public final class CompiledPlan {
 
   /** Returns the row after the assignments. */
   public Bytes assign(Frame frame, Bytes row) {
-    return setters.applyTo(frame.row(row));
+    Bytes assigned = setters.applyTo(frame.row(row));
+    return refills == null ? assigned : refills.applyTo(frame.row(assigned));
   }
 
   /**

@@ -11,6 +11,8 @@ import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.row.RowView;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.model.schema.Table;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,14 @@ final class ComputedFields {
     this.values = new Evaluator[layout.fields().size()];
     expressions.forEach((column, value) ->
         values[RowCodec.fieldOf(layout, column)] = Evaluator.compile(value, layout));
+  }
+
+  /**
+   * Returns what a table's overlap computes after an update of some columns, or null if nothing.
+   */
+  static @Nullable ComputedFields ofOverlap(Table table, List<ColumnId> updated) {
+    Map<ColumnId, Expr> values = table.overlapping().afterUpdateOf(updated);
+    return values.isEmpty() ? null : new ComputedFields(table.layout(), values);
   }
 
   /** Returns the frame's row with the new values. It stops as soon as that cannot be stored. */

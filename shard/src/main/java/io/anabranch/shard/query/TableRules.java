@@ -32,7 +32,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -78,6 +80,7 @@ public final class TableRules {
   private final int shardKeyField;
   private final @Nullable HiddenFields hidden;
   private final @Nullable ComputedFields generated;
+  private final Map<List<ColumnId>, Optional<ComputedFields>> refills = new HashMap<>();
   private final List<Condition> checks = new ArrayList<>();
   private final List<Encoder> encoders = new ArrayList<>();
   private final List<Encoder> uniques;
@@ -187,6 +190,19 @@ public final class TableRules {
 
   public int field(ColumnId column) {
     return table.columns().stream().map(Column::id).toList().indexOf(column);
+  }
+
+  /** Returns a row in which some columns were updated, with what the overlap computes from them. */
+  public Bytes refill(Bytes row, List<ColumnId> updated) {
+    try {
+      return refills
+          .computeIfAbsent(
+              updated, _ -> Optional.ofNullable(ComputedFields.ofOverlap(table, updated)))
+          .map(fields -> fields.applyTo(frame.row(row)))
+          .orElse(row);
+    } finally {
+      letGo();
+    }
   }
 
   /** Returns a new row with its generated columns computed, or throws the rule that it breaks. */

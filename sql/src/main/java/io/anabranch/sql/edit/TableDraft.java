@@ -206,7 +206,8 @@ final class TableDraft {
         checks,
         namespace,
         placement == TablePlacement.SINGLE ? true : null,
-        foreignKeys);
+        foreignKeys,
+        origin == null ? null : origin.overlap());
   }
 
   /** Returns the shard key's column, if that is decided. */

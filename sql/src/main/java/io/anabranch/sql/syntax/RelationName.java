@@ -21,7 +21,7 @@ public record RelationName(@Nullable String schema, String name) {
   }
 
   public boolean standsFor(Table table) {
-    return name.equals(table.name()) && Objects.equals(namespace(), table.namespace());
+    return table.answersTo(name) && Objects.equals(namespace(), table.namespace());
   }
 
   /** Returns the schema as a table holds it, with null for public. */
