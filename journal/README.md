@@ -139,6 +139,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | Entry | Decision |
 | --- | --- |
 | [head-starts](head-starts.md) | A merge is built while it is reviewed |
+| [overlap](overlap.md) | Old names and fills are part of the stored table, like a revert's hidden columns |
 | [checking-statements](checking-statements.md) | Gateways keep statements as templates that can be planned without values, and the swap asks them once |
 | [three-way-merge](three-way-merge.md) | Schemas merge by identity and by value |
 | [merges-that-compose](merges-that-compose.md) | A merge goes by the steps of an edit |

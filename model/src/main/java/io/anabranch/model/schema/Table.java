@@ -51,6 +51,32 @@ public record Table(
             : foreignKeys.stream().sorted(Comparator.comparingLong(ForeignKey::id)).toList();
   }
 
+  /** Makes a table that has no overlap. */
+  public Table(
+      TableId id,
+      String name,
+      List<Column> columns,
+      PrimaryKey primaryKey,
+      ColumnId shardKey,
+      List<Index> indexes,
+      List<Check> checks,
+      @Nullable String namespace,
+      @Nullable Boolean unsharded,
+      @Nullable List<ForeignKey> foreignKeys) {
+    this(
+        id,
+        name,
+        columns,
+        primaryKey,
+        shardKey,
+        indexes,
+        checks,
+        namespace,
+        unsharded,
+        foreignKeys,
+        null);
+  }
+
   /** Makes a table that has no foreign keys. */
   public Table(
       TableId id,
