@@ -127,7 +127,7 @@ final class RevertCommands {
             throw new Stopped(relied);
           });
     }
-    Boolean forced = overlaps && request.allowBreaking() ? true : null;
+    Boolean forced = (overlaps && request.allowBreaking()) ? true : null;
     return submit(caller, name, merge.id(), "finish", id -> new Task.FinishMerge(id, forced));
   }
 

@@ -1,0 +1,43 @@
+# Old and new code together
+
+## The problem
+
+The [check of statements](checking-statements.md) says that a rename or a fill would break the deployed code, and then leaves two ways: errors until the deploy, or four merges and a backfill.
+Both versions of the code must work for as long as a deploy takes, which may be longer than the chance to revert.
+
+## Where the overlap lives
+
+Only the last was built. The others were rejected on reading the code, so they have no numbers.
+
+| option | why not, or why |
+| --- | --- |
+| A view under the old name, and a generated column | Views take no writes, and a generated column takes no value from new code |
+| Gateways get it from the catalog | It would not swap with the schema, so a statement between the two would fail or go stale |
+| A part of the schema that everyone has | Diffs, the three-way merge, rebases and dumps would each have to leave it out, and its end would be a change for every branch |
+| **A part of the stored table, like a [revert's hidden columns](reverts.md)** | It swaps, is restored and is seeded with the table. One function already strips such things for the catalog and branches. Gateways now strip less |
+
+The merge's window remembers the stored tables, so it holds the overlap too. When its time is up, one switch drops the hidden columns and leaves the overlap. The audit log calls that `merge.lapse`. The window then stays until a user finishes it.
+
+## Who computes a fill
+
+The first guess was that shards need nothing new, and that the gateway adds an assignment. But that would hold the input's own assignment, so `SET dollars = random()` would draw twice, and a cascade never passes a gateway.
+So a shard computes it on the updated row, in the one place that `UPDATE`, joined updates and upserts share, and in a key's action. An insert reaches a shard as a whole row, which does not say what was given. There the gateway computes it.
+
+## A revert
+
+An added column may hold what the merge gave it, or what the fill gives for the row as it is now. No write has to keep a mark current for that.
+In a column that existed before, old code may have written that very value, so it stays instead of going back.
+
+## The finish
+
+It is the merge's check again, on a change that takes the overlap away. So no statement pays for noting that it used an old name. It cannot see a cascade.
+
+## What is refused
+
+A name that would mean two things. A column that is rewritten from itself, since nothing tells old code's dollars from new code's cents. A fill whose input is gone. A filled key, which would move rows or set off actions that the gateway has not planned.
+
+## Left undone
+
+- A merge that live statements have blocked must be cancelled to gain an overlap, and builds again. The overlap is in the plan that the shards hold.
+- Nothing is computed backwards, so a merge cannot drop the input in the same step.
+- Its cost to a write was not measured. A table without an overlap pays one test for null.
