@@ -23,6 +23,8 @@ The merge's window remembers the stored tables, so it holds the overlap too. Whe
 The first guess was that shards need nothing new, and that the gateway adds an assignment. But that would hold the input's own assignment, so `SET dollars = random()` would draw twice, and a cascade never passes a gateway.
 So a shard computes it on the updated row, in the one place that `UPDATE`, joined updates and upserts share, and in a key's action. An insert reaches a shard as a whole row, which does not say what was given. There the gateway computes it.
 
+A migration's `UPDATE` reads its column's old value and the columns of its constraints, so at first even `SET b = a * 2` was refused as a rewrite from itself. A fill is now only its condition and its value.
+
 ## A revert
 
 An added column may hold what the merge gave it, or what the fill gives for the row as it is now. No write has to keep a mark current for that.
