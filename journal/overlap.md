@@ -38,6 +38,11 @@ It is the merge's check again, on a change that takes the overlap away. So no st
 
 A name that would mean two things. A column that is rewritten from itself, since nothing tells old code's dollars from new code's cents. A fill whose input is gone. A filled key, which would move rows or set off actions that the gateway has not planned.
 
+## The test
+
+`OverlapSimulationTest` lets old and new code write one table in seven ways across merges, lapses, reverts and finishes, while machines fail and replicas move. With the fill left out of upserts, all 12 seeds failed.
+Its gateways do not answer the check of statements, so `OverlapTest` covers that, with cascades, a backfill and a prepared statement.
+
 ## Left undone
 
 - A merge that live statements have blocked must be cancelled to gain an overlap, and builds again. The overlap is in the plan that the shards hold.

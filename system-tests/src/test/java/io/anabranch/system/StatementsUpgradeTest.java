@@ -31,8 +31,9 @@ class StatementsUpgradeTest {
     SecondGateway second = SecondGateway.addTo(cluster);
     cluster.ok("branch", "create", "drops");
     cluster.execute("drops", "ALTER TABLE t DROP a");
-    assertThat(cluster.run("merge", "request", "drops", "--overlap").toString()).contains("no merge can overlap yet");
-JsonNode request = cluster.ok("merge", "request", "drops", "--allow-breaking");
+    assertThat(cluster.run("merge", "request", "drops", "--overlap").toString())
+        .contains("no merge can overlap yet");
+    JsonNode request = cluster.ok("merge", "request", "drops", "--allow-breaking");
     assertThat(request.at("/statements_covered/summary").asText()).contains("upgrade finish");
     try (Connection app = second.connect();
         Statement statement = app.createStatement()) {

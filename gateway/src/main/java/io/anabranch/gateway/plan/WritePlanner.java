@@ -135,7 +135,10 @@ final class WritePlanner {
   /** Deletes row by row, so that branches and merges see it in the log like any other write. */
   static WritePlan truncate(Planning planning, Write.Truncate truncate) {
     List<RelationName> tables = KeyActions.truncatedBy(truncate, planning);
-    List<String> named = truncate.tables().stream().map(name -> planning.findNewTable(name).orElseGet(() -> planning.table(name)).name()).toList();
+    List<String> named =
+        truncate.tables().stream()
+            .map(name -> planning.findNewTable(name).orElseGet(() -> planning.table(name)).name())
+            .toList();
     List<WritePlan> deletes = new ArrayList<>();
     List<Reference> references = Reference.allOf(planning.schema());
     Set<TableId> emptied = new HashSet<>();

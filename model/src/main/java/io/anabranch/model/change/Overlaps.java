@@ -1,8 +1,8 @@
 package io.anabranch.model.change;
 
-import io.anabranch.model.expr.Updates;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Updates;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Hidden;
@@ -100,16 +100,17 @@ public final class Overlaps {
   }
 
   private Optional<Overlap.Fill> fillOf(Column column, Expr mapped) {
-Expr merged = withoutGuards(mapped);
-if (!RowMapping.isSmall(merged)) {
-obstacles.add(nameOf(column) + " is filled by too large an expression.");
-return Optional.empty();
-}
+    Expr merged = withoutGuards(mapped);
+    if (!RowMapping.isSmall(merged)) {
+      obstacles.add(nameOf(column) + " is filled by too large an expression.");
+      return Optional.empty();
+    }
     Set<ColumnId> read = Exprs.columns(Exprs.unseeded(merged));
     if (read.contains(column.id())) {
       if (!onlyConverts(merged, column)) {
         obstacles.add(
-            nameOf(column) + " is rewritten by its own old value, so old code would write the old meaning.");
+            nameOf(column)
+                + " is rewritten by its own old value, so old code would write the old meaning.");
       }
       return Optional.empty();
     }
@@ -130,20 +131,24 @@ return Optional.empty();
   }
 
   /**
-* An UPDATE of a migration also reads what its constraints do, and its column's old value. Those are
-* no inputs of a fill, since a write is checked anyway.
-*/
-private static Expr withoutGuards(Expr value) {
-if (!(value instanceof Expr.Updated update)) {
-return Exprs.mapChildren(value, Overlaps::withoutGuards);
-}
-List<Expr> inputs = update.inputs().stream().map(Overlaps::withoutGuards).toList();
-Expr assigned = Updates.opened(update.value(), inputs);
-return update.condition().equals(Exprs.TRUE) ? assigned
-: new Expr.Case(update.type(), List.of(new Expr.When(Updates.opened(update.condition(), inputs), assigned)), inputs.getFirst());
-}
+   * An UPDATE of a migration also reads what its constraints do, and its column's old value. Those
+   * are no inputs of a fill, since a write is checked anyway.
+   */
+  private static Expr withoutGuards(Expr value) {
+    if (!(value instanceof Expr.Updated update)) {
+      return Exprs.mapChildren(value, Overlaps::withoutGuards);
+    }
+    List<Expr> inputs = update.inputs().stream().map(Overlaps::withoutGuards).toList();
+    Expr assigned = Updates.opened(update.value(), inputs);
+    return update.condition().equals(Exprs.TRUE)
+        ? assigned
+        : new Expr.Case(
+            update.type(),
+            List.of(new Expr.When(Updates.opened(update.condition(), inputs), assigned)),
+            inputs.getFirst());
+  }
 
-/** A row's generated columns are computed last, so a fill reads what they read. */
+  /** A row's generated columns are computed last, so a fill reads what they read. */
   private Map<ColumnId, Expr> generatedValues() {
     Map<ColumnId, Expr> values = new HashMap<>();
     for (Column old : before.columns()) {

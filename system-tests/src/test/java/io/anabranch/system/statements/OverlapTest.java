@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.net.URI;
-import java.sql.Statement;
-import java.sql.ResultSetMetaData;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.StringReader;
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -65,10 +65,10 @@ class OverlapTest {
       assertThat(rows("SELECT count(*) FROM bills a JOIN bills b USING (memo)"))
           .containsExactly("5");
       try (PreparedStatement all = app.prepareStatement("SELECT * FROM bills")) {
-ResultSetMetaData columns = all.getMetaData();
-assertThat(columns.getColumnCount()).isEqualTo(4);
-assertThat(columns.getColumnLabel(3)).isEqualTo("note");
-}
+        ResultSetMetaData columns = all.getMetaData();
+        assertThat(columns.getColumnCount()).isEqualTo(4);
+        assertThat(columns.getColumnLabel(3)).isEqualTo("note");
+      }
 
       cluster.ok("merge", "apply", "cents", "--keep", "0s");
       await()
@@ -119,26 +119,39 @@ assertThat(columns.getColumnLabel(3)).isEqualTo("note");
   }
 
   @Test
-void aMigrationsUpdatesFillTooAndARevertKeepsWhatTheyGaveAnOldColumn() throws Exception {
-cluster.execute(PRODUCTION, "CREATE TABLE sums (id int PRIMARY KEY, n int, twice int, other int NOT NULL DEFAULT 0)", "INSERT INTO sums VALUES (1, 1), (2, 2)");
-cluster.ok("branch", "create", "sums");
-try (Connection tool = TestCluster.connect(URI.create(cluster.ok("url", "sums", "--migration").get("url").asText())); Statement statement = tool.createStatement()) {
-statement.execute("UPDATE sums SET twice = n * 2");
-statement.execute("ALTER TABLE sums ADD next int CHECK (next > other)");
-statement.execute("UPDATE sums SET next = n + 1 WHERE next IS NULL");
-}
-cluster.ok("merge", "request", "sums", "--overlap");
-cluster.ok("merge", "approve", "sums");
-cluster.ok("merge", "apply", "sums");
-cluster.execute(PRODUCTION, "UPDATE sums SET n = 5 WHERE id = 2", "INSERT INTO sums VALUES (3, 7)", "INSERT INTO sums (id, n, next) VALUES (4, 1, 9)", "UPDATE sums SET other = 1");
-assertThat(rows("SELECT twice || ' ' || next FROM sums ORDER BY id")).containsExactly("2 2", "10 6", "14 8", "2 9");
+  void aMigrationsUpdatesFillTooAndARevertKeepsWhatTheyGaveAnOldColumn() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE sums (id int PRIMARY KEY, n int, twice int, other int NOT NULL DEFAULT 0)",
+        "INSERT INTO sums VALUES (1, 1), (2, 2)");
+    cluster.ok("branch", "create", "sums");
+    try (Connection tool =
+            TestCluster.connect(
+                URI.create(cluster.ok("url", "sums", "--migration").get("url").asText()));
+        Statement statement = tool.createStatement()) {
+      statement.execute("UPDATE sums SET twice = n * 2");
+      statement.execute("ALTER TABLE sums ADD next int CHECK (next > other)");
+      statement.execute("UPDATE sums SET next = n + 1 WHERE next IS NULL");
+    }
+    cluster.ok("merge", "request", "sums", "--overlap");
+    cluster.ok("merge", "approve", "sums");
+    cluster.ok("merge", "apply", "sums");
+    cluster.execute(
+        PRODUCTION,
+        "UPDATE sums SET n = 5 WHERE id = 2",
+        "INSERT INTO sums VALUES (3, 7)",
+        "INSERT INTO sums (id, n, next) VALUES (4, 1, 9)",
+        "UPDATE sums SET other = 1");
+    assertThat(rows("SELECT twice || ' ' || next FROM sums ORDER BY id"))
+        .containsExactly("2 2", "10 6", "14 8", "2 9");
 
-cluster.execute(PRODUCTION, "DELETE FROM sums WHERE id = 4");
-cluster.ok("merge", "revert", "sums");
-assertThat(rows("SELECT coalesce(twice, -1) FROM sums ORDER BY id")).containsExactly("-1", "10", "14");
-}
+    cluster.execute(PRODUCTION, "DELETE FROM sums WHERE id = 4");
+    cluster.ok("merge", "revert", "sums");
+    assertThat(rows("SELECT coalesce(twice, -1) FROM sums ORDER BY id"))
+        .containsExactly("-1", "10", "14");
+  }
 
-@Test
+  @Test
   void whatCannotOverlapIsRefusedAtTheRequest() throws Exception {
     cluster.execute(
         PRODUCTION, "CREATE TABLE odd (id int PRIMARY KEY, a int, b int, price int, gone int)");
