@@ -58,6 +58,7 @@ Findings are never stored in the catalog. So they cannot change a revision, and 
 - An `INSERT` that gave neither column counted as the application's choice. But hardly any gives `created_at` or a serial, and a column that was filled from one stayed NULL in every new row, unreported.
 - Any number after `BY` or a comma passed for an output's position, and was shown: `ORDER BY 4111 IN (a, b)`, or all that follows a column named `by`. The file also kept a `COPY`'s `NULL` string, and any argument of `nextval`.
 - Missed or unchecked, in 115 statements that were run before and after a merge: `string_agg`, whose separator cannot be a parameter, labels in an array's text, and a table's name in `regclass` or `pg_get_serial_sequence`.
+- A `NATURAL JOIN` plans on any schema. After a rename with an overlap, one compared a column fewer, gave other rows, and was no finding. The check now compares the pairs of columns that each matches.
 - The first count took a cursor's first `Execute` for a continuation, since such a portal can start at `Bind`.
 - Allowing breakage by cancelling and requesting again would throw away hours of building. A parked merge goes back to `requested` with its shadows instead.
 

@@ -17,6 +17,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.View;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.control.TrafficRequests.Harm;
+import io.anabranch.query.bind.NaturalMatch;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.parse.Template;
@@ -100,7 +101,8 @@ final class Judge {
     }
     Optional<String> failure =
         ofWrites(old, next, (was, is) -> misplaced(was, is, statement instanceof Copy))
-            .or(() -> ofWrites(old, next, (was, is) -> newNulls(was, is, Written::omitted)));
+            .or(() -> ofWrites(old, next, (was, is) -> newNulls(was, is, Written::omitted)))
+            .or(() -> otherMatches(old, next));
     if (failure.isPresent()) {
       return Verdict.breaks(failure.get());
     }
@@ -122,6 +124,20 @@ final class Judge {
         .ifPresent(reason -> harms.put(Harm.CHANGES, reason));
     Slowdown.between(old.paths(), next.paths()).ifPresent(reason -> harms.put(Harm.SLOWER, reason));
     return harms.isEmpty() ? Verdict.UNHARMED : new Verdict(true, harms, stale.isPresent());
+  }
+
+  /** A NATURAL JOIN is planned without complaint, whichever columns it compares. */
+  private static Optional<String> otherMatches(Trial old, Trial next) {
+    return Stream.concat(
+            missing(old, next).map("its NATURAL JOIN would no longer compare \"%s\""::formatted),
+            missing(next, old).map("its NATURAL JOIN would also compare \"%s\""::formatted))
+        .findFirst();
+  }
+
+  private static Stream<String> missing(Trial having, Trial lacking) {
+    return having.matches().stream()
+        .filter(match -> lacking.matches().stream().noneMatch(match::isSameAs))
+        .map(match -> match.left().name());
   }
 
   /** A name in a string is looked up only when the statement runs. */

@@ -11,6 +11,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.access.AccessPath;
+import io.anabranch.query.bind.NaturalMatch;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.sql.bind.Parameters;
 import io.anabranch.sql.syntax.Copy;
@@ -30,7 +31,7 @@ record Trial(
     List<Type> parameters,
     List<ResultColumn> columns,
     List<AccessPath> paths,
-    List<Written> writes) {
+    List<Written> writes, List<NaturalMatch> matches) {
   /**
    * The columns to which a part of a statement gives values.
    *
@@ -64,7 +65,7 @@ record Trial(
               CopyColumns.of(table, copy.columns()),
               List.of(),
               copy.columns().isEmpty());
-      return new Trial(List.of(), List.of(), List.of(), List.of(written));
+      return new Trial(List.of(), List.of(), List.of(), List.of(written), List.of());
     }
     Planner.Survey survey =
         survey(
@@ -92,7 +93,7 @@ record Trial(
         survey.plan().parameterTypes(),
         Objects.requireNonNullElse(survey.plan().columns(), List.of()),
         survey.plan().tables().paths(),
-        writes);
+        writes, survey.matches());
   }
 
   /** A string whose place gives it no type is a text, where a parameter is an error. */

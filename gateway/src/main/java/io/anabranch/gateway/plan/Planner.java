@@ -7,6 +7,7 @@ import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.bind.NaturalMatch;
 import io.anabranch.query.bind.BoundQuery;
 import io.anabranch.query.bind.Database;
 import io.anabranch.query.bind.Listing;
@@ -72,7 +73,7 @@ public final class Planner {
    * @param widths how many values each INSERT has in a row
    */
   public record Survey(
-      Planned plan, List<Write.OfTable> writes, ToIntFunction<Write.Insert> widths) {
+      Planned plan, List<Write.OfTable> writes, ToIntFunction<Write.Insert> widths, List<NaturalMatch> matches) {
     public int widthOf(Write.Insert insert) {
       return widths.applyAsInt(insert);
     }

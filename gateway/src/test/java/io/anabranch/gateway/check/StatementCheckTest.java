@@ -60,6 +60,10 @@ class StatementCheckTest {
           ALTER TABLE t RENAME TO u | SELECT to_regclass('t'), nextval('t_number_seq') | ``
           ALTER TABLE t DROP number | SELECT nextval('t_number_seq') | BREAKS
           ALTER TABLE t DROP note | SELECT nextval('tickets'::regclass), 't'::regclass FROM t | ``
+          ALTER TABLE t RENAME note TO memo | SELECT count(*) FROM t NATURAL JOIN (SELECT id, id::text AS note FROM t) u | BREAKS
+          ALTER TABLE t ADD extra int | SELECT count(*) FROM t NATURAL JOIN t u | BREAKS
+          ALTER TABLE t RENAME note TO memo | SELECT count(*) FROM t NATURAL JOIN t u | ``
+          ALTER TABLE t RENAME note TO memo | SELECT count(*) FROM t NATURAL JOIN (SELECT id FROM t) u | ``
           DROP SEQUENCE tickets | SELECT nextval(CAST('tickets' AS regclass)) | BREAKS
           """)
   void finds(String migration, String statement, String harms) {

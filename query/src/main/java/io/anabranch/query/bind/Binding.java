@@ -18,6 +18,7 @@ import io.anabranch.sql.bind.Parameters;
 import io.anabranch.sql.bind.Scope;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Query;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class Binding {
   private final Set<Query> subqueries = Sets.newIdentityHashSet();
   private Set<TableId> written = Set.of();
   private final Set<TableId> groupedByKey = new LinkedHashSet<>();
+  private final List<NaturalMatch> naturalMatches = new ArrayList<>();
   private int depthOfViews;
   private long tokensOfViews;
   private long valuesOfViews;
@@ -128,6 +130,14 @@ public final class Binding {
 
   void noteCatalog() {
     readsCatalogs = true;
+  }
+
+  void note(NaturalMatch match) {
+    naturalMatches.add(match);
+  }
+
+  public List<NaturalMatch> naturalMatches() {
+    return List.copyOf(naturalMatches);
   }
 
   void noteLocks() {

@@ -378,6 +378,9 @@ public final class FromClause {
             SqlState.DUPLICATE_COLUMN,
             "column name \"" + name + "\" appears more than once in USING clause");
       }
+      if (join.natural()) {
+        binding.note(new NaturalMatch(join, first.column(), second.column()));
+      }
       visible.remove(first);
       visible.add(on.size(), merged(join.side(), first, second));
       on.add(Typing.compare(Expr.Comparison.EQUAL, first.value(), second.value()));
