@@ -29,6 +29,7 @@ A migration's `UPDATE` reads its column's old value and the columns of its const
 
 An added column may hold what the merge gave it, or what the fill gives for the row as it is now. No write has to keep a mark current for that.
 In a column that existed before, old code may have written that very value, so it stays instead of going back.
+If the column had another type, the revert at first took the value from before the merge. That lost what old code had written: `SET n = 5, total = 10` came back with the total 4. Such a value now needs `--fill`.
 
 ## The finish
 
@@ -42,6 +43,9 @@ A name that would mean two things. A column that is rewritten from itself, since
 
 `OverlapSimulationTest` lets old and new code write one table in seven ways across merges, lapses, reverts and finishes, while machines fail and replicas move. With the fill left out of upserts, all 12 seeds failed.
 Its gateways do not answer the check of statements, so `OverlapTest` covers that, with cascades, a backfill and a prepared statement.
+
+On a cluster of two shards and three replicas, five old and three new psycopg clients ran 20,175 prepared statements, transactions and `COPY`s across two swaps, a revert, a lapse and a finish. Two shard leaders, the catalog's leader and the gateway were killed.
+All 6,209 rows were what the clients had been told, and no statement failed for a name. A restore of that run brought back both overlaps.
 
 ## Left undone
 

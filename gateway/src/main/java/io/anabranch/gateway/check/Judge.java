@@ -17,7 +17,6 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.View;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.control.TrafficRequests.Harm;
-import io.anabranch.query.bind.NaturalMatch;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.parse.Template;

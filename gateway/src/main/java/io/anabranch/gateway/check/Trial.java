@@ -31,7 +31,8 @@ record Trial(
     List<Type> parameters,
     List<ResultColumn> columns,
     List<AccessPath> paths,
-    List<Written> writes, List<NaturalMatch> matches) {
+    List<Written> writes,
+    List<NaturalMatch> matches) {
   /**
    * The columns to which a part of a statement gives values.
    *
@@ -93,7 +94,8 @@ record Trial(
         survey.plan().parameterTypes(),
         Objects.requireNonNullElse(survey.plan().columns(), List.of()),
         survey.plan().tables().paths(),
-        writes, survey.matches());
+        writes,
+        survey.matches());
   }
 
   /** A string whose place gives it no type is a text, where a parameter is an error. */

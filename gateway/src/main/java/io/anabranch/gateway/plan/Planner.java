@@ -7,11 +7,11 @@ import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
-import io.anabranch.query.bind.NaturalMatch;
 import io.anabranch.query.bind.BoundQuery;
 import io.anabranch.query.bind.Database;
 import io.anabranch.query.bind.Listing;
 import io.anabranch.query.bind.Names;
+import io.anabranch.query.bind.NaturalMatch;
 import io.anabranch.query.bind.QueryBinder;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.query.bind.WithClause;
@@ -73,7 +73,10 @@ public final class Planner {
    * @param widths how many values each INSERT has in a row
    */
   public record Survey(
-      Planned plan, List<Write.OfTable> writes, ToIntFunction<Write.Insert> widths, List<NaturalMatch> matches) {
+      Planned plan,
+      List<Write.OfTable> writes,
+      ToIntFunction<Write.Insert> widths,
+      List<NaturalMatch> matches) {
     public int widthOf(Write.Insert insert) {
       return widths.applyAsInt(insert);
     }

@@ -302,7 +302,8 @@ final class Planning implements Database {
   }
 
   Planner.Survey survey(Planned plan) {
-    return new Planner.Survey(plan, writes, insert -> widths.getOrDefault(insert, 0), binding.naturalMatches());
+    return new Planner.Survey(
+        plan, writes, insert -> widths.getOrDefault(insert, 0), binding.naturalMatches());
   }
 
   void noteWidth(Write.Insert insert, int values) {

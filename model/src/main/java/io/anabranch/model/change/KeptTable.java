@@ -228,16 +228,14 @@ record KeptTable(TableChange.Altered merged, Table stored) {
   }
 
   /**
-   * A value that the overlap would compute stays if it can, since old code may have written it too.
+   * A value that the overlap would compute stays, since old code may have written it too. In a
+   * column of another type it cannot stay, and counts as any other write.
    */
   private Expr ifRefilled(Column old, Expr otherwise) {
     Column present = merged.after().column(old.id());
-    Expr back =
-        present.type().equals(old.type())
-            ? present.reference()
-            : stored.column(oldName(old)).reference();
     return refilled(present)
-        .map(value -> new Expr.When(same(present.reference(), value), back))
+        .filter(_ -> present.type().equals(old.type()))
+        .map(value -> new Expr.When(same(present.reference(), value), present.reference()))
         .<Expr>map(when -> new Expr.Case(old.type(), List.of(when), otherwise))
         .orElse(otherwise);
   }

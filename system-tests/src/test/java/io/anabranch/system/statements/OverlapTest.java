@@ -152,6 +152,26 @@ class OverlapTest {
   }
 
   @Test
+  void aRevertLosesNoWriteToAFilledColumnThatHasAnotherType() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE totals (id int PRIMARY KEY, n int, total int)",
+        "INSERT INTO totals VALUES (1, 1, 2), (2, 2, 4)");
+    branch("totals", "ALTER TABLE totals ALTER total TYPE bigint USING n::bigint * 2");
+    cluster.ok("merge", "request", "totals", "--overlap");
+    cluster.ok("merge", "approve", "totals");
+    cluster.ok("merge", "apply", "totals");
+    cluster.execute(
+        PRODUCTION,
+        "UPDATE totals SET n = 5, total = 10 WHERE id = 2",
+        "INSERT INTO totals VALUES (3, 7, 14)");
+
+    refused("--fill", "merge", "revert", "totals");
+    cluster.ok("merge", "revert", "totals", "--fill", "total = total::int");
+    assertThat(rows("SELECT total FROM totals ORDER BY id")).containsExactly("2", "10", "14");
+  }
+
+  @Test
   void whatCannotOverlapIsRefusedAtTheRequest() throws Exception {
     cluster.execute(
         PRODUCTION, "CREATE TABLE odd (id int PRIMARY KEY, a int, b int, price int, gone int)");
