@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.model.change.EndOfDay;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Branch;
@@ -53,7 +54,7 @@ final class Keeping {
     Overlapping.requireFree(state, change);
     Map<TableId, Table> tables = new HashMap<>();
     overlapping(state, change).forEach(window -> tables.putAll(window.kept().storedTables()));
-    return StoredChanges.startingFrom(tables, change);
+    return StoredChanges.startingFrom(tables, VersionGate.allows(7) ? EndOfDay.marked(change) : change);
   }
 
   /** Does the same for a merge, whose shards check a narrower number where it lies. */

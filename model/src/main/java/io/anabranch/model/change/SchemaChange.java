@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param lineages the steps behind each table's change, where they are known
  * @param types the enums that change. Each table that uses one is altered with it
  * @param reversal set if the change reverts a merge
+ * @param wholeDays from version 7, true in a stored change whose way back knows the {@link EndOfDay}
  */
 @EncodedOnce
 @Shared
@@ -40,7 +41,8 @@ public record SchemaChange(
     @Nullable List<CommentChange> comments,
     @Nullable List<NamespaceChange> namespaces,
     @Nullable Reversal reversal,
-    @Nullable List<DefinitionChange> definitions) {
+    @Nullable List<DefinitionChange> definitions,
+    @Nullable Boolean wholeDays) {
   public static final SchemaChange NONE = new SchemaChange(List.of());
 
   public SchemaChange {
@@ -50,6 +52,17 @@ public record SchemaChange(
     comments = (comments == null || comments.isEmpty()) ? null : List.copyOf(comments);
     namespaces = (namespaces == null || namespaces.isEmpty()) ? null : List.copyOf(namespaces);
     definitions = (definitions == null || definitions.isEmpty()) ? null : List.copyOf(definitions);
+  }
+
+  public SchemaChange(
+      List<TableChange> tables,
+      @Nullable Map<TableId, ColumnLineage> lineages,
+      @Nullable List<TypeChange> types,
+      @Nullable List<CommentChange> comments,
+      @Nullable List<NamespaceChange> namespaces,
+      @Nullable Reversal reversal,
+      @Nullable List<DefinitionChange> definitions) {
+    this(tables, lineages, types, comments, namespaces, reversal, definitions, null);
   }
 
   public SchemaChange(List<TableChange> tables, @Nullable Map<TableId, ColumnLineage> lineages) {
@@ -92,7 +105,7 @@ public record SchemaChange(
   }
 
   public SchemaChange withComments(List<CommentChange> others) {
-    return new SchemaChange(tables, lineages, types, others, namespaces, reversal, definitions);
+    return new SchemaChange(tables, lineages, types, others, namespaces, reversal, definitions, wholeDays);
   }
 
   /** Returns a change of types and comments alone. */
@@ -136,7 +149,7 @@ public record SchemaChange(
   }
 
   public SchemaChange withoutLineages() {
-    return new SchemaChange(tables, null, types, comments, namespaces, reversal, definitions);
+    return new SchemaChange(tables, null, types, comments, namespaces, reversal, definitions, wholeDays);
   }
 
   /** Returns this change with other changes to its tables, and all else as it is. */
@@ -148,11 +161,11 @@ public record SchemaChange(
         comments,
         namespaces,
         reversal == null ? null : reversal.of(others),
-        definitions);
+        definitions, wholeDays);
   }
 
   SchemaChange with(Reversal reverts) {
-    return new SchemaChange(tables, lineages, types, comments, namespaces, reverts, definitions);
+    return new SchemaChange(tables, lineages, types, comments, namespaces, reverts, definitions, wholeDays);
   }
 
   /** Returns this change of tables, with all that another does to other objects. */
@@ -164,7 +177,11 @@ public record SchemaChange(
         other.comments,
         other.namespaces,
         reversal,
-        other.definitions);
+        other.definitions, wholeDays);
+  }
+
+  SchemaChange withWholeDays() {
+    return new SchemaChange(tables, lineages, types, comments, namespaces, reversal, definitions, true);
   }
 
   /** Returns the change of one table. */
@@ -228,9 +245,10 @@ public record SchemaChange(
     if (reversal != null) {
       return Optional.of(reversal.inverseOf(table.id()));
     }
-    return lineages == null
+    Optional<RowMapping.Inverse> back = lineages == null
         ? table.rows().inverse(table.before(), Conversions::undoMostValues, computesFromStandIns)
         : table.rows().exactInverse(table.before(), computesFromStandIns);
+    return wholeDays == null ? back : back.map(EndOfDay::kept);
   }
 
   /** Returns whether the way back from one of its tables gives some values only by a guess. */

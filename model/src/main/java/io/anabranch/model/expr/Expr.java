@@ -46,7 +46,7 @@ public sealed interface Expr {
    * A conversion that fails where it would round or cut: the result must convert back to the
    * operand. SQL has no way to write one.
    *
-   * @param revision that of the cast which it undoes
+   * @param revision that of the cast which it undoes. One to a time has one if it takes 24 hours to 24:00
    * @param explicit from version 7, that of the plain cast which it stands for in a stored change
    */
   @WireTag(0x7e5dfc)
@@ -54,6 +54,10 @@ public sealed interface Expr {
       implements Expr {
     public ExactCast(Type type, Expr operand, @Nullable Integer revision) {
       this(type, operand, revision, null);
+    }
+
+    public ExactCast revised() {
+      return new ExactCast(type, operand, Revisions.CURRENT, explicit);
     }
   }
 

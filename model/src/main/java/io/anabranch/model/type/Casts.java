@@ -200,6 +200,16 @@ public final class Casts {
     return converted;
   }
 
+  /** Converts intervals to times exactly, and 24 hours to the end of the day. */
+  public static Object timeOfInterval(Type from, Type to, Object value) {
+    if (value instanceof ArrayValue array) {
+      return array.map(element -> timeOfInterval(from.scalar(), to.scalar(), element));
+    }
+    return value instanceof Interval(var months, var days, long micros) && months == 0 && days == 0 && micros == DateTimes.MICROS_PER_DAY
+        ? micros
+        : convertExactly(from, to, value, Zone.UTC);
+  }
+
   private static Object changeKind(Type from, Type to, Object value, Zone zone) {
     if (to.isText()) {
       return switch (from.kind()) {
