@@ -40,6 +40,21 @@ That way back must be exact, so dropped and rewritten values are refused. A merg
 
 Values that are only hidden for a revert could be served too. We left that out: whoever wants them back can revert.
 
+## Only what it cannot give
+
+At first any such table refused the whole branch, so an unrelated dropped column stood in the way of undoing a `DELETE`. From version 7 the table alone is missing. Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| Drop the table on the branch, as an edit | Its diff would drop the table in production, and the error would not say why. |
+| Show it as an older branch does, with NULL for a dropped column | Those are invented values, which the manual's recipe would write to production. |
+| **List it in the hold, plan no trees for it, and fail each read on the shard** | Chosen. Every later switch on that hold, such as a mask's, leaves it out too. |
+
+The catalog knows most such tables from the schema changes. A shard finds the others while it undoes rows: one that was written before a new key, or held a value that no longer fits.
+Rows change shards with their keys, so one shard's finding holds for all. It reports every table that it found, and the catalog starts again at a new cut without them. That costs a second pass over the log.
+
+The branch stays locked. Otherwise foreign keys, DDL, rebases and merges would each need a rule for a table without rows.
+
 ## A second look
 
 Model-run testing dumped production, wrote and merged, and compared a branch of the dump's time with the dump, in about 55 cases. It found [missing index entries](bugs/past-branch-misses-rows-in-an-index.md) and [respelled numbers](bugs/past-branch-respells-numbers-after-a-revert.md). These held:

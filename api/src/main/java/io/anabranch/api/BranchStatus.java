@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem why it is not being fed
  * @param rebased the last time that it was rebased unasked, if ever
  * @param at the time of the earlier moment that it shows, if it was created at one
+ * @param missing the tables of that moment which it cannot show, if there are any
  * @param copy null unless tables of production have yet to reach a replica that serves a shard
  */
 public record BranchStatus(
@@ -31,6 +32,7 @@ public record BranchStatus(
     @Nullable Rebased rebased,
     boolean locked,
     @Nullable String at,
+    @Nullable List<Missing> missing,
     @Nullable Copy copy) {
   /**
    * The first copy of production, while branches already answer.
@@ -48,6 +50,9 @@ public record BranchStatus(
           + (tables.size() > MOST_NAMED ? " and " + (tables.size() - MOST_NAMED) + " more" : "");
     }
   }
+
+  /** A table that a branch of the past cannot show. A statement that reads it fails. */
+  public record Missing(String table, String reason) {}
 
   /** A rebase that production's rewrite of some tables brought about. */
   public record Rebased(String at, List<String> tables) {}

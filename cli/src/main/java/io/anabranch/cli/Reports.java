@@ -57,6 +57,7 @@ final class Reports {
         + Words.name(status.state())
         + (status.at() == null ? "" : " at " + status.at())
         + (status.locked() ? ", and locked." : ".")
+        + (status.missing() == null ? "" : "\n" + missing(status.missing()))
         + (status.copy() == null ? "" : "\n" + toCome(status.copy()));
   }
 
@@ -71,6 +72,13 @@ final class Reports {
                     status.name(),
                     Words.counted(status.ownRows(), "row"));
     return discarded + "\n" + state(status);
+  }
+
+  private static String missing(List<BranchStatus.Missing> tables) {
+    return tables.stream()
+        .map(each ->
+            "It cannot show table %s: %s.".formatted(Words.plain(each.table()), each.reason()))
+        .collect(Collectors.joining("\n"));
   }
 
   private static String toCome(BranchStatus.Copy copy) {
@@ -99,6 +107,7 @@ final class Reports {
                 .formatted(status.name())
             : "")
         + (status.at() == null ? "" : "It shows production as of " + status.at() + ".\n")
+        + (status.missing() == null ? "" : missing(status.missing()) + "\n")
         + (status.locked() ? "It is locked.\n" : "")
         + (status.copy() == null ? "" : toCome(status.copy()) + "\n")
         + (status.building() ? "It is building tables or indexes.\n" : "")

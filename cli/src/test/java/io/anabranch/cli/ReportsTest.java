@@ -37,6 +37,6 @@ class ReportsTest {
   private static BranchStatus status(BranchState state, long ownRows, boolean locked) {
     return new BranchStatus(
         "tax", state, false, 0, false, ownRows, List.of(), "ana", null, 0, null, null, locked, null,
-        null);
+        null, null);
   }
 }

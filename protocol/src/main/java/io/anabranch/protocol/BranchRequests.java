@@ -7,6 +7,7 @@ import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import java.util.List;
@@ -42,12 +43,29 @@ public final class BranchRequests {
    * is there, or after the wait. Fails with 55000 if that cannot be done exactly.
    *
    * @param schema production's at the moment, as clients saw it
+   * @param missing from version 7: the tables that are left out, each with the reason
    */
-  public record Rewind(DatabaseId branch, long cutId, Moment moment, Schema schema, int waitMillis)
+  public record Rewind(
+      DatabaseId branch,
+      long cutId,
+      Moment moment,
+      Schema schema,
+      int waitMillis,
+      @Nullable Map<TableId, String> missing)
       implements Request<Rewinding> {}
 
-  /** How far a branch has been taken back, in entries of the change log. */
-  public record Rewinding(State state, long done, long total) {
+  /**
+   * How far a branch has been taken back, in entries of the change log.
+   *
+   * @param missing from version 7: further tables that interrupted it, and that every shard must
+   *     leave out
+   */
+  public record Rewinding(
+      State state, long done, long total, @Nullable Map<TableId, String> missing) {
+    public Rewinding(State state, long done, long total) {
+      this(state, done, total, null);
+    }
+
     /** One that is interrupted stands nowhere, and must be started again at a new cut. */
     public enum State {
       @WireTag(0xbac040)

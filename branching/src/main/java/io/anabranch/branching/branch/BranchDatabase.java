@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.model.row.RowChange;
@@ -35,6 +36,15 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
 
   @Override
   public TableReader table(TableId table, StoreReader store) {
+    String reason = branch.hold() == null ? null : branch.hold().missing().get(table);
+    if (reason != null) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "this branch of the past cannot show table \"%s\": %s"
+              .formatted(schema().table(table).name(), reason),
+          null,
+          "If a backup covers that time, use: anabranch restore");
+    }
     return branch.table(table, store);
   }
 

@@ -90,7 +90,7 @@ public final class BranchDraft {
 
     Base base =
         context
-            .plan(context.livePlanner(false), mirror, anchor, schema, Map.of(), Map.of())
+            .plan(context.livePlanner(false), mirror, anchor, schema, Map.of(), Set.of(), Map.of())
             .orElseThrow();
     return new Branch(
         0,
@@ -128,9 +128,9 @@ public final class BranchDraft {
   }
 
   /** Notes that the paused rows stand nowhere, until {@link #reachPast}. */
-  public void leaveForPast(long stamp) {
+  public void leaveForPast(long stamp, @Nullable Map<TableId, String> missing) {
     Hold held = Objects.requireNonNull(hold);
-    hold = held.with(held.at(), new Hold.Past(stamp, false));
+    hold = held.with(held.at(), new Hold.Past(stamp, false, missing));
   }
 
   /** Starts to switch a branch without edits or own rows to an earlier schema of production's. */
@@ -145,7 +145,8 @@ public final class BranchDraft {
 
   public void reachPast(LogTail at) {
     Hold held = Objects.requireNonNull(hold);
-    hold = held.with(at, new Hold.Past(Objects.requireNonNull(held.past()).stamp(), true));
+    Hold.Past past = Objects.requireNonNull(held.past());
+    hold = held.with(at, new Hold.Past(past.stamp(), true, past.missing()));
     startPosition = at.position();
     if (pending != null) {
       swap(null, HistoryRequests.Planting.NONE);
@@ -326,6 +327,7 @@ public final class BranchDraft {
         anchor,
         overlay.rows().schema(),
         overlay.pinned(),
+        Set.of(),
         kept);
   }
 
@@ -564,8 +566,10 @@ public final class BranchDraft {
       boolean live) {
     Schema schema = change.overlay().rows().schema();
     Map<TableId, BaseTable> kept = keptBy(change, present);
+    Set<TableId> missing = live || hold == null ? Set.of() : hold.missing().keySet();
     Optional<Base> built =
-        context.plan(planner, production, change.anchor(), schema, change.overlay().pinned(), kept);
+        context.plan(
+            planner, production, change.anchor(), schema, change.overlay().pinned(), missing, kept);
     if (!Boolean.TRUE.equals(change.defersBuild())) {
       return built;
     }

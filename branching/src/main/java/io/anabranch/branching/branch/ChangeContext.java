@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import com.google.common.collect.Sets;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Placer;
 import io.anabranch.branching.placement.Tables;
@@ -29,17 +30,22 @@ public record ChangeContext(
     History history,
     Set<TreeId> complete,
     Claims claims) {
-  /** Plans a base over production's tables and some pins, keeping some of an earlier base. */
+  /**
+   * Plans a base over production's tables and some pins, keeping some of an earlier base.
+   *
+   * @param missing the tables whose rows of production's must not be used
+   */
   Optional<Base> plan(
       TablePlanner planner,
       Tables production,
       SwitchPlan.Anchor anchor,
       Schema schema,
       Map<TableId, Overlay.Pinned> pins,
+      Set<TableId> missing,
       Map<TableId, BaseTable> kept) {
     long version = production.schema().version();
     return history
-        .mappings(version, anchor, schema, pins.keySet())
+        .mappings(version, anchor, schema, Sets.union(pins.keySet(), missing))
         .map(mappings -> {
           Map<TableId, BaseTable> tables = new HashMap<>();
           for (Table table : schema.tables()) {

@@ -48,8 +48,16 @@ public record Hold(
   /**
    * A moment to which the frozen rows are taken back. It also holds the commits after P that have
    * at most its stamp.
+   *
+   * @param missing from version 7: the tables whose frozen rows are not the moment's, each with the
+   *     reason
    */
-  public record Past(long stamp, boolean reached) {}
+  public record Past(long stamp, boolean reached, @Nullable Map<TableId, String> missing) {}
+
+  /** Returns the tables that nothing may read from this hold, each with the reason. */
+  Map<TableId, String> missing() {
+    return past == null || past.missing() == null ? Map.of() : past.missing();
+  }
 
   Hold with(LogTail position, Past next) {
     return new Hold(freeze, position, mirror, frozen, base, moves, swap, next);

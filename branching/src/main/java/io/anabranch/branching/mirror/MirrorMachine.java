@@ -207,9 +207,9 @@ public final class MirrorMachine {
 
   private void rewind(Batch batch, DatabaseId id, RewindStep step) {
     switch (step) {
-      case RewindStep.Leave(long stamp, var history) -> {
+      case RewindStep.Leave(long stamp, var history, var missing) -> {
         history.forEach((version, change) -> data.remember(batch, version, change));
-        edit(batch, id, branch -> branch.leaveForPast(stamp));
+        edit(batch, id, branch -> branch.leaveForPast(stamp, missing));
       }
       case RewindStep.Undo(List<RowChange> changes) -> {
         if (!data.lost().rowsOf(data.started(id))) {

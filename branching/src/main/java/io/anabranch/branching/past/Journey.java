@@ -18,6 +18,8 @@ import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.RewindStep;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.BranchRequests;
@@ -25,6 +27,7 @@ import io.anabranch.shard.role.BuildQuorum;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -51,6 +54,7 @@ final class Journey {
   private final BooleanSupplier leading;
   private final long total;
   private volatile long done;
+  private volatile Map<TableId, String> failed = Map.of();
   private CompletableFuture<Void> inFlight = CompletableFuture.completedFuture(null);
 
   Journey(
@@ -68,12 +72,14 @@ final class Journey {
   }
 
   BranchRequests.Rewinding report(BranchRequests.Rewinding.State state) {
-    return new BranchRequests.Rewinding(state, done, total);
+    return new BranchRequests.Rewinding(state, done, total, failed.isEmpty() ? null : failed);
   }
 
   Done run() {
     NavigableMap<Long, SchemaChange> history = readHistory();
-    send(new RewindStep.Leave(order.moment().stamp(), history));
+    send(
+        new RewindStep.Leave(
+            order.moment().stamp(), history, missing().isEmpty() ? null : missing()));
     settle();
     LogTail at = undoLog(history.descendingMap().values().iterator());
     if (!history.isEmpty()) {
@@ -104,7 +110,7 @@ final class Journey {
             hold.at(),
             hold.at().position() - total);
     Buffers buffers = host.scheduler().budget().buffers();
-    var undoing = new Undoing(order.schema());
+    var undoing = new Undoing(order.schema(), missing().keySet());
     LogTail at = hold.at();
     while (log.entriesLeft() > 0) {
       try (var page =
@@ -115,10 +121,33 @@ final class Journey {
       done = total - log.entriesLeft();
     }
     Verify.verify(!swaps.hasNext(), "the change log lacks a swap");
+    requireNone(undoing.failed());
     send(new RewindStep.Undo(undoing.take()));
     settle();
     Failpoints.reach("past.undone");
     return at;
+  }
+
+  private Map<TableId, String> missing() {
+    return Objects.requireNonNullElse(order.missing(), Map.of());
+  }
+
+  /** Rows change shards with their keys, so all shards must start again without such a table. */
+  private void requireNone(Map<TableId, String> unfit) {
+    for (Table table : hold.mirror().schema().tables()) {
+      if (order.missing() == null && unfit.containsKey(table.id())) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "table \"%s\": %s"
+                .formatted(
+                    order.schema().findTable(table.id()).orElse(table).name(),
+                    unfit.get(table.id())));
+      }
+    }
+    if (!unfit.isEmpty()) {
+      failed = unfit;
+      throw new CallException.NotDelivered("some tables cannot be taken back in time");
+    }
   }
 
   private static long lengthOf(List<LogEntry> page) {

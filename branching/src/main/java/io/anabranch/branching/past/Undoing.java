@@ -3,7 +3,6 @@ package io.anabranch.branching.past;
 import com.google.common.collect.Streams;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -42,28 +41,47 @@ final class Undoing {
 
   private record Row(TableId table, Bytes key) {}
 
+  /** A logged row has no form in its table of today. */
+  private static final class Unfit extends RuntimeException {
+    private final String reason;
+
+    Unfit(String reason) {
+      super(reason);
+      this.reason = reason;
+    }
+  }
+
   /** What the swaps so far do to a table's rows, oldest first. */
   private final Map<TableId, Deque<UnaryOperator<Bytes>>> conversions = new HashMap<>();
 
-  private final Set<TableId> dropped = new HashSet<>();
   private final Map<Row, RowChange> net = new LinkedHashMap<>();
 
   /** Of each table, the columns from which those of the moment are made after the swaps so far. */
   private final Map<TableId, Set<ColumnId>> needed = new HashMap<>();
 
   private final Schema wanted;
+  private final Set<TableId> leftOut;
+  private final Map<TableId, String> failed = new HashMap<>();
   private long heapBytes;
 
-  /** Takes the schema of the moment. */
-  Undoing(Schema wanted) {
+  /** Takes the schema of the moment, and those of its tables that the branch will not show. */
+  Undoing(Schema wanted, Set<TableId> missing) {
     this.wanted = wanted;
+    leftOut = new HashSet<>(missing);
+  }
+
+  /** Returns the tables that it had to give up, each with the reason. */
+  Map<TableId, String> failed() {
+    return Map.copyOf(failed);
   }
 
   void swapped(SchemaChange change) {
     for (TableChange table : change.tables()) {
       if (table instanceof TableChange.Dropped) {
-        dropped.add(table.id());
-      } else if (table instanceof TableChange.Altered altered && !altered.rows().isIdentity()) {
+        leftOut.add(table.id());
+      } else if (table instanceof TableChange.Altered altered
+          && !altered.rows().isIdentity()
+          && !leftOut.contains(table.id())) {
         conversions
             .computeIfAbsent(table.id(), _ -> new ArrayDeque<>())
             .addFirst(conversion(altered, neededOf(altered)));
@@ -99,7 +117,7 @@ final class Undoing {
     boolean keepsKey = change.rows().map(Undoing::unnarrowed).keepsKey();
     return row -> {
       if (!keepsKey) {
-        throw unfit(change, "was written and then given another primary key");
+        throw new Unfit("it was written and then given another primary key");
       }
       for (Translator translator : translators) {
         try {
@@ -108,7 +126,7 @@ final class Undoing {
           // The next asks less of the row.
         }
       }
-      throw unfit(change, "had a value that its present types cannot hold");
+      throw new Unfit("it had a value that its present types cannot hold");
     };
   }
 
@@ -127,16 +145,19 @@ final class Undoing {
     return narrow.type().alias() == null && Casts.keepsBytes(narrow.type(), wide.type());
   }
 
-  private static SqlException unfit(TableChange.Altered change, String what) {
-    return new SqlException(
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "table \"%s\" %s".formatted(change.before().name(), what));
-  }
-
   void committed(RowChange change) {
-    if (dropped.contains(change.table())) {
+    if (leftOut.contains(change.table())) {
       return;
     }
+    try {
+      undo(change);
+    } catch (Unfit e) {
+      leftOut.add(change.table());
+      failed.put(change.table(), e.reason);
+    }
+  }
+
+  private void undo(RowChange change) {
     net.compute(
         new Row(change.table(), change.key()),
         (_, later) -> {

@@ -172,6 +172,7 @@ final class BranchClusterCheck {
             null,
             null,
             null,
+            null,
             null);
     draft.put(branch);
     draft.audit(FINDER, "branch.found", branch.name(), "only the branch cluster knew of it");

@@ -193,7 +193,7 @@ final class BranchDriver {
         laps.ended("reach the cut");
         requireWholeSchema();
         if (past != null && !past.rewind(cutId)) {
-          obstacle = "a branch shard changed its leader";
+          obstacle = "a branch shard changed its leader, or found a table that it cannot take back";
           backOff(tries);
           continue;
         }

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.model.change.EndOfDay;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Branch;
@@ -12,6 +11,7 @@ import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.model.change.ChildMarks;
+import io.anabranch.model.change.EndOfDay;
 import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.Narrowings;
@@ -54,7 +54,8 @@ final class Keeping {
     Overlapping.requireFree(state, change);
     Map<TableId, Table> tables = new HashMap<>();
     overlapping(state, change).forEach(window -> tables.putAll(window.kept().storedTables()));
-    return StoredChanges.startingFrom(tables, VersionGate.allows(7) ? EndOfDay.marked(change) : change);
+    return StoredChanges.startingFrom(
+        tables, VersionGate.allows(7) ? EndOfDay.marked(change) : change);
   }
 
   /** Does the same for a merge, whose shards check a narrower number where it lies. */

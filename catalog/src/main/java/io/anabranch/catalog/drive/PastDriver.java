@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
@@ -14,7 +15,6 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
-import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.BranchRequests;
@@ -24,14 +24,19 @@ import io.anabranch.protocol.MomentRequests;
 import io.anabranch.protocol.ShardRequests;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Takes a new branch back to the last moment before a time. Its methods throw {@link SqlException}
- * with the reason, if the branch could not show that moment exactly.
+ * with the reason, if the branch could not show that moment exactly. From version 7, it only leaves
+ * out each table that it could not.
  */
 final class PastDriver {
 
@@ -43,6 +48,11 @@ final class PastDriver {
   private final List<SchemaChange> since = new ArrayList<>();
 
   private long sinceBytes;
+
+  private final boolean mayLeaveOut = VersionGate.allows(7);
+
+  /** The tables whose logged rows a shard could not undo, each with the reason. */
+  private final Map<TableId, String> unfitRows = new HashMap<>();
 
   /** Finds the moment, and checks what can be known before a mirror is copied for it. */
   PastDriver(Leader leader, Task task, Instant time) {
@@ -81,29 +91,50 @@ final class PastDriver {
       }
       since.add(StoredChanges.visible(change));
     }
+    if (!mayLeaveOut) {
+      missingByName()
+          .forEach((name, reason) -> {
+            throw unfit("table \"%s\": %s".formatted(name, reason));
+          });
+    }
+  }
+
+  /** Returns the tables of the moment that cannot be shown exactly, each with the reason. */
+  private Map<TableId, String> missing() {
+    Map<TableId, String> missing = new HashMap<>();
     Set<TableId> newer = new HashSet<>();
     for (SchemaChange change : Reversal.cancelPairs(since)) {
       for (TableChange table : change.tables()) {
         if (table instanceof TableChange.Created) {
           newer.add(table.id());
         } else if (!newer.contains(table.id())) {
-          requireWayBack(change, table);
+          obstacle(change, table).ifPresent(reason -> missing.putIfAbsent(table.id(), reason));
         }
       }
     }
+    unfitRows.forEach(missing::putIfAbsent);
+    return missing;
   }
 
-  private static void requireWayBack(SchemaChange change, TableChange table) {
-    if (table instanceof TableChange.Dropped(Table before)) {
-      throw unfit("table \"%s\" has been dropped since".formatted(before.name()));
-    }
-    if (table instanceof TableChange.Altered altered
-        && (change.inverseOf(altered).filter(back -> back.lost().isEmpty()).isEmpty()
-            || respellsNumbers(altered))) {
-      throw unfit(
-          "values of table \"%s\" have been dropped or rewritten since"
-              .formatted(altered.before().name()));
-    }
+  /** Leaves out a table that is newer than the moment, which only a rebase would bring. */
+  private Map<String, String> missingByName() {
+    Schema then = schema();
+    Map<String, String> byName = new TreeMap<>();
+    missing()
+        .forEach((id, reason) ->
+            then.findTable(id).ifPresent(table -> byName.put(table.name(), reason)));
+    return byName;
+  }
+
+  private static Optional<String> obstacle(SchemaChange change, TableChange table) {
+    return switch (table) {
+      case TableChange.Dropped _ -> Optional.of("it has been dropped since");
+      case TableChange.Altered altered
+          when change.inverseOf(altered).filter(back -> back.lost().isEmpty()).isEmpty()
+              || respellsNumbers(altered) ->
+          Optional.of("some of its values have been dropped or rewritten since");
+      default -> Optional.empty();
+    };
   }
 
   /** A revert takes 2.0 for 2, and -0 for 0. They are equal, but do not read the same. */
@@ -123,11 +154,18 @@ final class PastDriver {
     CatalogState state = leader.term().state();
     readChangesThrough(state.branch(task.database()).definition().baseVersion());
     var order =
-        new BranchRequests.Rewind(task.database(), cutId, moment, schema(), Shards.POLL_MILLIS);
+        new BranchRequests.Rewind(
+            task.database(),
+            cutId,
+            moment,
+            schema(),
+            Shards.POLL_MILLIS,
+            mayLeaveOut ? missing() : null);
     while (true) {
       leader.checkCancelled(task);
       List<Rewinding> shards = leader.branches().askAll(order);
       if (shards.stream().anyMatch(shard -> shard.state() == Rewinding.State.INTERRUPTED)) {
+        shards.stream().map(Rewinding::missing).filter(Objects::nonNull).forEach(unfitRows::putAll);
         return false;
       }
       if (shards.stream().allMatch(shard -> shard.state() == Rewinding.State.ARRIVED)) {
@@ -159,7 +197,7 @@ final class PastDriver {
             .state()
             .branch(task.database())
             .with(Branch.Definition.unedited(moment.schemaVersion()))
-            .withPast(moment.time()));
+            .withPast(moment.time(), missingByName()));
   }
 
   private static SqlException unfit(String reason) {

@@ -100,6 +100,7 @@ final class BranchCommands {
                   at == null ? null : new Act(caller.name(), draft.now()),
                   null,
                   request.unmasked() ? true : null,
+                  null,
                   null);
           draft.put(branch);
           draft.put(
@@ -158,6 +159,15 @@ final class BranchCommands {
           requireOwner(caller, branch, verb);
           if (locked) {
             Guards.requireNoMergeUnderWay(draft.state(), branch);
+          } else if (branch.phase() == Branch.Phase.SEEDING && branch.isLocked()) {
+            throw Guards.refused(
+                "branch " + name + " is still being created; unlock it once it has been");
+          } else if (branch.missing() != null) {
+            throw Guards.refused(
+                "branch "
+                    + name
+                    + " lacks some tables of its time, so it stays locked; see: anabranch branch status "
+                    + name);
           }
           draft.put(branch.withLock(locked ? new Act(caller.name(), draft.now()) : null));
           Guards.enqueue(

@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -255,6 +256,12 @@ final class BranchReports {
             : new BranchStatus.Rebased(rebased.time().toString(), rebased.tables()),
         branch.isLocked(),
         branch.past() == null ? null : branch.past().toString(),
+        branch.missing() == null
+            ? null
+            : new TreeMap<>(branch.missing())
+                .entrySet().stream()
+                    .map(table -> new BranchStatus.Missing(table.getKey(), table.getValue()))
+                    .toList(),
         Forecast.tablesToCome(reports.stream().map(ShardReport::mirror).toList()).orElse(null));
   }
 

@@ -8,6 +8,7 @@ import io.anabranch.protocol.SwitchPlan;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param past the time of the earlier moment that it was created at, until it is resumed
  * @param unmasked true if it shows real values, to those who may read production
  * @param exposure set while it has shown what a new mask hides, and has not taken that mask
+ * @param missing from version 7: the tables that a branch of the past cannot show, each with the
+ *     reason
  */
 public record Branch(
     DatabaseId id,
@@ -38,7 +41,8 @@ public record Branch(
     @Nullable Act locked,
     @Nullable Instant past,
     @Nullable Boolean unmasked,
-    @Nullable Long exposure) {
+    @Nullable Long exposure,
+    @Nullable Map<String, String> missing) {
   /** A rebase that production's rewrite of some tables brought about. */
   public record Rebased(Instant time, List<String> tables) {}
 
@@ -188,7 +192,8 @@ public record Branch(
         locked,
         next == Phase.LIVE ? null : past,
         unmasked,
-        exposure);
+        exposure,
+        missing);
   }
 
   public Branch with(Definition next) {
@@ -206,7 +211,8 @@ public record Branch(
         locked,
         past,
         unmasked,
-        exposure);
+        exposure,
+        missing);
   }
 
   public Duration age() {
@@ -228,7 +234,8 @@ public record Branch(
         locked,
         past,
         unmasked,
-        exposure);
+        exposure,
+        missing);
   }
 
   public Branch with(Rebased latest) {
@@ -246,7 +253,8 @@ public record Branch(
         locked,
         past,
         unmasked,
-        exposure);
+        exposure,
+        missing);
   }
 
   public boolean isForgotten() {
@@ -268,7 +276,8 @@ public record Branch(
         locked,
         past,
         unmasked,
-        exposure);
+        exposure,
+        missing);
   }
 
   public boolean isLocked() {
@@ -290,10 +299,11 @@ public record Branch(
         next,
         past,
         unmasked,
-        exposure);
+        exposure,
+        missing);
   }
 
-  public Branch withPast(Instant time) {
+  public Branch withPast(Instant time, Map<String, String> leftOut) {
     return new Branch(
         id,
         name,
@@ -308,7 +318,8 @@ public record Branch(
         locked,
         time,
         unmasked,
-        exposure);
+        exposure,
+        leftOut.isEmpty() ? null : leftOut);
   }
 
   public boolean isUnmasked() {
@@ -330,6 +341,7 @@ public record Branch(
         locked,
         past,
         unmasked,
-        order);
+        order,
+        missing);
   }
 }

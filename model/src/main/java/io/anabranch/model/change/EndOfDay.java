@@ -23,7 +23,8 @@ public final class EndOfDay {
   }
 
   private static boolean makesInterval(Expr value) {
-    return (value instanceof Expr.Cast cast && areTimeAndInterval(cast.operand().type(), cast.type()))
+    return (value instanceof Expr.Cast cast
+            && areTimeAndInterval(cast.operand().type(), cast.type()))
         || Exprs.children(value).stream().anyMatch(EndOfDay::makesInterval);
   }
 
@@ -34,7 +35,8 @@ public final class EndOfDay {
   }
 
   private static Expr kept(Expr node) {
-    return node instanceof Expr.ExactCast cast && areTimeAndInterval(cast.type(), cast.operand().type())
+    return node instanceof Expr.ExactCast cast
+            && areTimeAndInterval(cast.type(), cast.operand().type())
         ? cast.revised()
         : node;
   }

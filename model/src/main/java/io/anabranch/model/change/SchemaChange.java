@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param lineages the steps behind each table's change, where they are known
  * @param types the enums that change. Each table that uses one is altered with it
  * @param reversal set if the change reverts a merge
- * @param wholeDays from version 7, true in a stored change whose way back knows the {@link EndOfDay}
+ * @param wholeDays from version 7, true in a stored change whose way back knows the {@link
+ *     EndOfDay}
  */
 @EncodedOnce
 @Shared
@@ -105,7 +106,8 @@ public record SchemaChange(
   }
 
   public SchemaChange withComments(List<CommentChange> others) {
-    return new SchemaChange(tables, lineages, types, others, namespaces, reversal, definitions, wholeDays);
+    return new SchemaChange(
+        tables, lineages, types, others, namespaces, reversal, definitions, wholeDays);
   }
 
   /** Returns a change of types and comments alone. */
@@ -149,7 +151,8 @@ public record SchemaChange(
   }
 
   public SchemaChange withoutLineages() {
-    return new SchemaChange(tables, null, types, comments, namespaces, reversal, definitions, wholeDays);
+    return new SchemaChange(
+        tables, null, types, comments, namespaces, reversal, definitions, wholeDays);
   }
 
   /** Returns this change with other changes to its tables, and all else as it is. */
@@ -161,11 +164,13 @@ public record SchemaChange(
         comments,
         namespaces,
         reversal == null ? null : reversal.of(others),
-        definitions, wholeDays);
+        definitions,
+        wholeDays);
   }
 
   SchemaChange with(Reversal reverts) {
-    return new SchemaChange(tables, lineages, types, comments, namespaces, reverts, definitions, wholeDays);
+    return new SchemaChange(
+        tables, lineages, types, comments, namespaces, reverts, definitions, wholeDays);
   }
 
   /** Returns this change of tables, with all that another does to other objects. */
@@ -177,11 +182,13 @@ public record SchemaChange(
         other.comments,
         other.namespaces,
         reversal,
-        other.definitions, wholeDays);
+        other.definitions,
+        wholeDays);
   }
 
   SchemaChange withWholeDays() {
-    return new SchemaChange(tables, lineages, types, comments, namespaces, reversal, definitions, true);
+    return new SchemaChange(
+        tables, lineages, types, comments, namespaces, reversal, definitions, true);
   }
 
   /** Returns the change of one table. */
@@ -245,9 +252,12 @@ public record SchemaChange(
     if (reversal != null) {
       return Optional.of(reversal.inverseOf(table.id()));
     }
-    Optional<RowMapping.Inverse> back = lineages == null
-        ? table.rows().inverse(table.before(), Conversions::undoMostValues, computesFromStandIns)
-        : table.rows().exactInverse(table.before(), computesFromStandIns);
+    Optional<RowMapping.Inverse> back =
+        lineages == null
+            ? table
+                .rows()
+                .inverse(table.before(), Conversions::undoMostValues, computesFromStandIns)
+            : table.rows().exactInverse(table.before(), computesFromStandIns);
     return wholeDays == null ? back : back.map(EndOfDay::kept);
   }
 

@@ -46,7 +46,8 @@ public sealed interface Expr {
    * A conversion that fails where it would round or cut: the result must convert back to the
    * operand. SQL has no way to write one.
    *
-   * @param revision that of the cast which it undoes. One to a time has one if it takes 24 hours to 24:00
+   * @param revision that of the cast which it undoes. One to a time has one if it takes 24 hours to
+   *     24:00
    * @param explicit from version 7, that of the plain cast which it stands for in a stored change
    */
   @WireTag(0x7e5dfc)

@@ -160,7 +160,9 @@ final class NodeCompiler {
     Type from = cast.operand().type();
     Node operand = compile(cast.operand());
     boolean zoned = Casts.dependsOnSession(from, cast.type());
-    if (cast.revision() != null && from.scalar().kind() == Type.Kind.INTERVAL && cast.type().scalar().kind() == Type.Kind.TIME) {
+    if (cast.revision() != null
+        && from.scalar().kind() == Type.Kind.INTERVAL
+        && cast.type().scalar().kind() == Type.Kind.TIME) {
       return frame -> {
         Object value = operand.value(frame);
         return value == null ? null : Casts.timeOfInterval(from, cast.type(), value);

@@ -205,7 +205,10 @@ public final class Casts {
     if (value instanceof ArrayValue array) {
       return array.map(element -> timeOfInterval(from.scalar(), to.scalar(), element));
     }
-    return value instanceof Interval(var months, var days, long micros) && months == 0 && days == 0 && micros == DateTimes.MICROS_PER_DAY
+    return value instanceof Interval(var months, var days, long micros)
+            && months == 0
+            && days == 0
+            && micros == DateTimes.MICROS_PER_DAY
         ? micros
         : convertExactly(from, to, value, Zone.UTC);
   }

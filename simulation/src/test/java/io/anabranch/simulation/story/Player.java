@@ -157,6 +157,7 @@ final class Player {
     // A branch that was refused is dropped in the background.
     director.sleep(saboteur.untilCalm().plusSeconds(1));
     if (answers.contains(Answer.Plain.DONE)) {
+      world.count(past.mayLack().isEmpty() ? "whole past" : "past across a loss");
       past.visit().forEach(this::take);
     }
     return true;

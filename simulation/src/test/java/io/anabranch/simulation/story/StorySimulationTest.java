@@ -34,7 +34,11 @@ class StorySimulationTest {
 
   @Test
   void aBranchOfThePastShowsProductionAsItWas() {
-    Seeds.runInForks(Runtime.getRuntime().availableProcessors(), LookingBack.class, "past DONE");
+    Seeds.runInForks(
+        Runtime.getRuntime().availableProcessors(),
+        LookingBack.class,
+        "past DONE",
+        "past across a loss");
   }
 
   private static final class LookingBack implements Consumer<World> {

@@ -146,7 +146,7 @@ class PastBranchTest {
     CLUSTER.execute("oops", "ALTER TABLE tags DROP tag");
     CLUSTER.merge("oops");
     CLUSTER.execute(PRODUCTION, "DELETE FROM tags WHERE id BETWEEN 5 AND 20");
-    assertRefused(before, "values of table \"tags\" have been dropped");
+    assertLacks(before, "tags", "values have been dropped");
     CLUSTER.ok("merge", "revert", "oops");
     CLUSTER.ok("branch", "drop", "oops");
 
@@ -184,21 +184,21 @@ class PastBranchTest {
     Instant before = mark();
     CLUSTER.execute(PRODUCTION, "UPDATE a SET v = 2");
     migrate("ALTER TABLE a DROP CONSTRAINT a_pkey, ADD PRIMARY KEY (id, v)");
-    assertRefused(before, "another primary key");
+    assertLacks(before, "a", "another primary key");
     before = mark();
     migrate("ALTER TABLE a ALTER v TYPE int USING v / 10");
-    assertRefused(before, "rewritten since");
+    assertLacks(before, "a", "rewritten since");
     CLUSTER.ok("branch", "create", "wider");
     CLUSTER.execute("wider", "ALTER TABLE a ALTER cents TYPE numeric");
     CLUSTER.merge("wider");
     CLUSTER.execute(PRODUCTION, "UPDATE a SET cents = 2.0");
     before = mark();
     CLUSTER.ok("merge", "revert", "wider");
-    assertRefused(before, "rewritten since");
+    assertLacks(before, "a", "rewritten since");
 
     before = mark();
     migrate("DROP TABLE a");
-    assertRefused(before, "table \"a\" has been dropped");
+    assertLacks(before, "a", "it has been dropped");
 
     CLUSTER.execute(PRODUCTION, "CREATE TABLE b (id int PRIMARY KEY, note text)");
     Instant trimmed = mark();
@@ -212,6 +212,92 @@ class PastBranchTest {
           dropBranches();
           assertRefused(trimmed, "no longer reaches back");
         });
+  }
+
+  @Test
+  void onlyTheTablesThatCannotBeShownAreMissing() throws Exception {
+    CLUSTER.execute(
+        PRODUCTION,
+        "CREATE TABLE owners (id int PRIMARY KEY, secret text, n int)",
+        "CREATE INDEX ON owners (n)",
+        "CREATE TABLE pets (id int PRIMARY KEY, owner int REFERENCES owners, name text)",
+        "CREATE TABLE moved (id int PRIMARY KEY, v int NOT NULL)",
+        "CREATE TABLE scaled (id int PRIMARY KEY, v int)",
+        "CREATE TABLE gone (id int PRIMARY KEY)",
+        "CREATE VIEW owned AS SELECT p.name, o.n FROM pets p JOIN owners o ON o.id = p.owner",
+        "INSERT INTO owners SELECT n, 'secret', n FROM generate_series(1, 20) n",
+        "INSERT INTO pets SELECT n, n, 'secret ' || n FROM generate_series(1, 20) n",
+        "INSERT INTO moved SELECT n, n FROM generate_series(1, 20) n",
+        "INSERT INTO scaled SELECT n, n FROM generate_series(1, 20) n",
+        "INSERT INTO gone VALUES (1)");
+    String pets = "SELECT * FROM pets ORDER BY id";
+    List<String> then = CLUSTER.query(PRODUCTION, pets);
+    Instant before = mark();
+    CLUSTER.execute(
+        PRODUCTION,
+        "DELETE FROM pets",
+        "UPDATE owners SET n = 0",
+        "UPDATE moved SET v = 0 WHERE id = 1");
+    migrate(
+        "ALTER TABLE owners DROP secret",
+        "ALTER TABLE moved DROP CONSTRAINT moved_pkey, ADD PRIMARY KEY (v, id)",
+        "ALTER TABLE scaled ALTER v TYPE int USING v / 10",
+        "DROP TABLE gone");
+
+    createAt(before);
+    assertThat(CLUSTER.query(PAST, pets)).isEqualTo(then);
+    assertOnlyPetsAnswer();
+    CLUSTER.ok("branch", "verify", PAST);
+    assertThat(CLUSTER.run("branch", "unlock", PAST).toString()).contains("stays locked");
+    CLUSTER.kill(CLUSTER.leader("branch", 0));
+    assertThat(CLUSTER.query(PAST, pets)).isEqualTo(then);
+    assertOnlyPetsAnswer();
+    CLUSTER.up();
+
+    CLUSTER.ok("mask", "set", "pets.name", "--as", "null");
+    try {
+      assertThat(CLUSTER.query(PAST, "SELECT count(*), count(name) FROM pets"))
+          .containsExactly("20|0");
+      assertOnlyPetsAnswer();
+      CLUSTER.ok("branch", "drop", PAST);
+      createAt(before);
+      assertThat(CLUSTER.query(PAST, "SELECT count(*), count(name) FROM pets"))
+          .containsExactly("20|0");
+      assertOnlyPetsAnswer();
+    } finally {
+      CLUSTER.ok("mask", "set", "pets.name", "--as", "clear");
+    }
+  }
+
+  private static void assertOnlyPetsAnswer() {
+    assertThat(CLUSTER.ok("branch", "status", PAST).get("missing").findValuesAsText("table"))
+        .containsExactly("gone", "moved", "owners", "scaled");
+    List<String> queries =
+        new ArrayList<>(
+            List.of(
+                "SELECT * FROM owned",
+                "SELECT id FROM owners WHERE n = 3",
+                "SELECT * FROM gone",
+                "SELECT count(*) FROM scaled"));
+    for (int id = 1; id <= 8; id++) {
+      queries.add("SELECT v FROM moved WHERE id = " + id);
+    }
+    queries.forEach(PastBranchTest::assertMissing);
+  }
+
+  private static void assertMissing(String query) {
+    assertThatThrownBy(() -> CLUSTER.query(PAST, query), query)
+        .hasMessageContaining("cannot show table")
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("55000"));
+  }
+
+  private static void assertLacks(Instant time, String table, String reason) {
+    JsonNode missing = CLUSTER.ok("branch", "create", PAST, "--at", time.toString()).get("missing");
+    assertThat(missing.findValuesAsText("table")).containsExactly(table);
+    assertThat(missing.get(0).get("reason").asText()).contains(reason);
+    assertMissing("SELECT * FROM " + table);
+    CLUSTER.ok("branch", "drop", PAST);
   }
 
   /** Otherwise one write during a failover would make all of the spell before it doubtful. */
