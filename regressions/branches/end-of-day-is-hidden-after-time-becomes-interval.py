@@ -3,7 +3,7 @@
 Trigger: a time column holds 24:00, and a merge makes it an interval. Production then updates each row, and reverts.
 Right: a branch from before shows both rows throughout, whether or not it has a copy. With `control` the time is 23:00.
 
-Status: fixed
+Status: fixed, checked
 """
 
 from lib import CONTROL, Cluster, expect, run
