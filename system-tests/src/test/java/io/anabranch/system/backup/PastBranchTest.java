@@ -22,9 +22,13 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /** Branches of production as it was at an earlier time. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PastBranchTest {
   @AutoClose static final TestCluster CLUSTER = TestCluster.start(2, 3, "--log-retention", "16MB");
 
@@ -214,13 +218,15 @@ class PastBranchTest {
         });
   }
 
+  /** It comes last, since its mask would hide the other tests' new columns. */
   @Test
+  @Order(Integer.MAX_VALUE)
   void onlyTheTablesThatCannotBeShownAreMissing() throws Exception {
     CLUSTER.execute(
         PRODUCTION,
         "CREATE TABLE owners (id int PRIMARY KEY, secret text, n int)",
         "CREATE INDEX ON owners (n)",
-        "CREATE TABLE pets (id int PRIMARY KEY, owner int REFERENCES owners, name text)",
+        "CREATE TABLE pets (id int PRIMARY KEY REFERENCES owners, owner int, name text)",
         "CREATE TABLE moved (id int PRIMARY KEY, v int NOT NULL)",
         "CREATE TABLE scaled (id int PRIMARY KEY, v int)",
         "CREATE TABLE gone (id int PRIMARY KEY)",
