@@ -56,7 +56,19 @@ The last ranges are now smaller too. With 25 equal ranges on three threads, the 
 ## On real machines
 
 One run of twelve full-size shards had all of this, on other hosts than the run before. A worker took 17 to 28 processor-seconds, 22 in the median, and a replica wrote and read back its files in 10 to 22 s, 17 in the median.
-What the packer, the fourth thread and the disk's pieces of 512 KB each cost writes was not separated.
+
+## What it costs writes
+
+One node on two cores merged 9 million standard rows under 730 uneven updates a second. Four builds of one commit merged in turn, three times, on an EPYC virtual machine whose host was busy in the first round. Every row was right. The idle p99 was 3 to 8 ms.
+
+| | writing and reading back, s | the worker's processor, s | write p99, ms | slowest, ms |
+| --- | --- | --- | --- | --- |
+| Before | 8.7, 6.5, 5.8 | 9.0, 7.5, 7.1 | 28, 17, 7.7 | 57, 31, 27 |
+| The packer alone | **10.4**, 4.8, 5.2 | **10.4**, 6.3, 6.5 | 21, 7.6, 8.3 | 53, 24, 31 |
+| With the fourth thread, smaller last ranges and huge pages | **10.2**, 4.8, 5.6 | 9.2, 6.4, 7.1 | 18, 12, 9.6 | 47, 37, 32 |
+| That, with pieces of 256 KB at the disk | 7.4, 5.2, 5.0 | 8.6, 6.4, 6.7 | 16, 8.4, 8.9 | 41, 31, 40 |
+
+No cost to writes lies outside the earlier range, though the p99 with 256 KB was 1 to 3 ms lower in each round. Only the packer shows a gain here.
 
 ## Wrong guesses
 
