@@ -11,6 +11,11 @@ import java.util.Optional;
  * Puts the way back from one of production's changes before what a branch does with the old rows.
  */
 record WayBack(RowMapping rows, SwitchPlan.Anchor anchor) {
+  WayBack {
+    // Only an anchor of version 7 computes on read, and an older plan must give its old trees.
+    rows = anchor.computesOnRead() ? Detours.straight(rows) : rows;
+  }
+
   /** Returns nothing if the two add up to too large an expression. */
   Optional<RowMapping> then(RowMapping later) {
     return byOldTypes(later)

@@ -38,6 +38,37 @@ public final class Detours {
                 : node);
   }
 
+  /**
+   * Takes out of a way back the narrower integers at which a merge stopped, as from integer by
+   * smallint to bigint. The result agrees on every value that those hold.
+   */
+  public static RowMapping straight(RowMapping back) {
+    return back.map(value -> Exprs.rewrite(value, Detours::pastNarrowerInteger));
+  }
+
+  private static Expr pastNarrowerInteger(Expr node) {
+    if (!(node instanceof Expr.Cast cast)) {
+      return node;
+    }
+    Type wanted = cast.type();
+    Type stop = cast.operand().type();
+    Expr source = converted(cast.operand());
+    if (source == null
+        || !wanted.isInteger()
+        || !stop.isInteger()
+        || !Casts.keepsBytes(stop, wanted)) {
+      return node;
+    }
+    Type from = source.type();
+    if (from.isInteger()) {
+      return from.equals(wanted) ? source : new Expr.Cast(wanted, source, false);
+    }
+    return cast.operand() instanceof Expr.ExactCast
+            && (from.isText() || from.kind() == Type.Kind.NUMERIC)
+        ? exactly(source, wanted)
+        : node;
+  }
+
   private static Expr shortened(Expr node, Set<Expr> narrowings) {
     return node instanceof Expr.Cast cast
             && narrowings.contains(cast.operand())

@@ -217,6 +217,11 @@ record Branch(
           return Consent.NO;
         }
         consent = own.replacing().contains(id) || swap.narrowsKeyOf(id) ? Consent.PERHAPS : consent;
+      } else if (own.touches(id)
+          && base.schema().has(id)
+          && swap.narrowsKeyOnTheWay(id)
+          && hidesRows(id, production)) {
+        consent = Consent.PERHAPS;
       }
     }
     return consent;

@@ -30,7 +30,7 @@ final class Feed {
     return source.rows(table).stream()
         .map(row -> start.read(row, stored))
         .filter(row -> !failsAsOldType(row, stored, start, steps))
-        .flatMap(row -> convert(start, row, steps).stream())
+        .flatMap(row -> convert(start, row, steps, ahead.size()).stream())
         .toList();
   }
 
@@ -50,12 +50,22 @@ final class Feed {
     return false;
   }
 
-  /** Returns nothing for a row that is set aside. */
-  private static Optional<Row> convert(Table start, Row source, List<Edit> edits) {
+  /**
+   * Returns nothing for a row that is set aside. The edits from {@code firstOwn} are the branch's.
+   */
+  private static Optional<Row> convert(Table start, Row source, List<Edit> edits, int firstOwn) {
     Table table = start;
     Row row = source;
     boolean lostOnTheWay = false;
-    for (Edit edit : edits) {
+    var overflowed = new ArrayList<Integer>();
+    for (int i = 0; i < edits.size(); i++) {
+      Edit edit = edits.get(i);
+      if (i >= firstOwn
+          && edit instanceof Edit.Retype retype
+          && retype.destroys()
+          && !retype.to().holds(row.get(retype.column()))) {
+        overflowed.add(retype.column());
+      }
       for (int column : edit.columns()) {
         lostOnTheWay |=
             (edit.destroys() || edit.changesMeaning())
@@ -70,7 +80,9 @@ final class Feed {
     }
     Unmodelled.when(lostOnTheWay, LOST_ON_THE_WAY);
     Unmodelled.when(table.keyOf(row).values().contains(null), "NULL in a branch's key");
-    return Optional.of(row);
+    return overflowed.stream().anyMatch(table.columns()::containsKey)
+        ? Optional.empty()
+        : Optional.of(row);
   }
 
   /** Of rows that collide, the one with the lowest production key shows. */

@@ -45,6 +45,16 @@ record Swap(Schema from, Schema to, List<Edit> edits, Translation translation) {
         && from.table(table).widest().keepsKeyIn(to.table(table).widest());
   }
 
+  /** Nor does it say so of a key that is narrowed and widened again. */
+  boolean narrowsKeyOnTheWay(int table) {
+    return keepsKeyOf(table)
+        && Edit.of(table, edits).stream()
+            .anyMatch(edit ->
+                edit instanceof Edit.Retype retype
+                    && retype.destroys()
+                    && to.table(table).key().contains(retype.column()));
+  }
+
   /** Says whether an edit changes the meaning of values of which the net change shows no trace. */
   boolean mayChangeMeaningOf(int table) {
     return !changesMeaningOf(table)

@@ -1,0 +1,29 @@
+# A row had to fit a type at which a merge had only stopped
+
+Found by [random stories](../random-stories.md) with 15 times as many changes of type, and then shown on 0.5.0.
+
+**How it showed.** One merge took a column from `integer` to `smallint` and then to `bigint`. Production later wrote 100000 there. An older branch, whose column was still `integer`, hid the row and listed it as "smallint out of range".
+`branch verify` found nothing, since it translates by the same mapping.
+
+**Cause.** `Conversions.undo` reverses a chain of casts link by link, so the way back also went through `smallint`. `Detours` only shortened ways that crossed from one merge to another change.
+
+**Fix.** `Detours.straight` takes such stops out of a way back, also where the merge ended at `numeric` or `text`. Plans decide which trees get which ids, so `WayBack` does that only for an anchor of version 7.
+An older branch gets one with its next DDL, reset or rebase.
+
+**Still open.** The revert takes the same way, so such a row [blocks it](../../regressions/merges/narrowed-and-widened-column-blocks-a-revert.py). It names the row and changes nothing.
+Shortened, the revert of `integer` to `smallint` and back would change nothing, and by reading `Reversal.cancelPairs` would then no longer pair it with its merge.
+
+**What the stories' model had wrong.** Two things that look alike are right, and the manual now says so:
+
+- The branch that made both edits sets the row aside, and the row blocks its merge. PostgreSQL would fail the first statement on it. The model checked only the last type.
+- A key that is narrowed and widened again counts as another key, as a narrowed one does. So a branch whose own writes hide rows of that table cannot be rebased. The model saw only the net change.
+
+**What those stories still show.** With `Edits` drawing a change of type at weight 45 in place of 3, seeds 0 to 209 have three failures after the fix. None has a wrong row, and none was traced or mended:
+
+| seed | the product | the model |
+| --- | --- | --- |
+| 22 | Fails an open transaction with `40001` when a merge narrows and widens its table's key | Sees no change of key |
+| 58 | Does not end the merge of a branch that changed a key and changed it back, while another merge of that table is `ready`. It probably queues | Sees no shared table |
+| 126 | Gives `0A000` for a prepared statement whose `smallint` parameter became a `text` by way of `bigint` | Allows only the rows |
+
+**Tests.** All six cases of `TypesOnTheWayTest.aValueNeedNotFitATypeAtWhichAMergeStopped` fail without the fix. [The script](../../regressions/branches/narrowed-and-widened-column-hides-rows.py) shows it on a cluster.
