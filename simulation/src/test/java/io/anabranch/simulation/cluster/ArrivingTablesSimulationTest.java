@@ -47,7 +47,12 @@ class ArrivingTablesSimulationTest {
 
   @Test
   void aBranchIsRightWhicheverTablesHaveCome() {
-    Seeds.runInForks(SEEDS, Scenario.class, "seed.part-arrived", "seed.lender-replaced", "merge");
+    Seeds.runInForks(SEEDS, Scenario.class, "seed.part-arrived", "merge");
+  }
+
+  @Test
+  void aBranchIsRightThoughItsLendersAreLostInMidCopy() {
+    Seeds.runInForks(3, LostLenders.class, "seed.part-arrived", "seed.lender-replaced", "merge");
   }
 
   @Test
@@ -603,9 +608,20 @@ class ArrivingTablesSimulationTest {
         client.call(Endpoint.CREATE, Developer.CHANGED, new Messages.CreateBranch(false, null)));
   }
 
+  private static final class LostLenders implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      Scenario.play(world, /* losesLenders= */ true);
+    }
+  }
+
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
+      play(world, /* losesLenders= */ false);
+    }
+
+    static void play(World world, boolean losesLenders) {
       try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
         world.run(
             Duration.ofMinutes(5),
@@ -614,7 +630,7 @@ class ArrivingTablesSimulationTest {
               var ledger = new Ledger(world);
               var application = new Application(world, client, ledger, director, Exposure.ALL);
               var developer = new Developer(world, client, ledger, application, director);
-              var mishaps = new Mishaps(world, cluster);
+              var mishaps = new Mishaps(world, cluster, losesLenders);
               developer.createTables();
               var archives = new Archives(world, client);
               application.start();
@@ -639,7 +655,11 @@ class ArrivingTablesSimulationTest {
     private int left;
     private boolean diskLost;
 
-    Mishaps(World world, Cluster cluster) {
+    /** Whether the next large table to begin loses its lenders, besides what chance brings. */
+    private boolean losesLenders;
+
+    Mishaps(World world, Cluster cluster, boolean losesLenders) {
+      this.losesLenders = losesLenders;
       this.world = world;
       this.cluster = cluster;
       left = world.random().nextInt(4);
@@ -655,6 +675,10 @@ class ArrivingTablesSimulationTest {
         world.count(step);
         if (step.equals("seed.part-begun")) {
           machine.process().sleep(world.between(Duration.ofMillis(100), Duration.ofSeconds(3)));
+          if (losesLenders) {
+            losesLenders = false;
+            crashAll(cluster, NodeKind.PRODUCTION_SHARD);
+          }
         }
         if (left > 0 && world.chance(0.15)) {
           left--;
