@@ -227,6 +227,8 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [full-size-with-workers](full-size-with-workers.md) | Release 0.4.0 on 48 shards: 145 s, the peak carried, and why some writes are still slow. On twelve: 25 branches, and a backup beside faults |
 | [where-the-time-goes-in-0.5.0](where-the-time-goes-in-0.5.0.md) | Release 0.5.0 on 48 shards, measured independently: 202 s where the machines allow 30, and why the peak fails |
 | [full-size-after-the-first-changes](full-size-after-the-first-changes.md) | Where the time goes halfway to 0.6.0, on 48 shards |
+| [twelve-shards-after-the-second-changes](twelve-shards-after-the-second-changes.md) | Where the time goes once the copy and the builds are quicker, on 12 shards |
+| [faults-at-the-peak](faults-at-the-peak.md) | What six faults cost writes on many machines, before and after |
 | [cost-of-the-fixes-in-0.5.0](cost-of-the-fixes-in-0.5.0.md) | The fixes of 0.5.0, timed against 0.4.0 |
 | [waits-on-one-machine](waits-on-one-machine.md) | Restarts, failovers and swaps against their promised times |
 | [leads-of-queries](leads-of-queries.md) | What came of the suspicions about queries |
