@@ -52,7 +52,7 @@ class ArrivingTablesSimulationTest {
 
   @Test
   void aBranchIsRightThoughItsLendersAreLostInMidCopy() {
-    Seeds.runInForks(3, LostLenders.class, "seed.part-arrived", "seed.lender-replaced", "merge");
+    Seeds.runInForks(4, LostLenders.class, "seed.part-arrived", "seed.lender-replaced", "merge");
   }
 
   @Test
@@ -655,11 +655,11 @@ class ArrivingTablesSimulationTest {
     private int left;
     private boolean diskLost;
 
-    /** Whether the next large table to begin loses its lenders, besides what chance brings. */
-    private boolean losesLenders;
+    /** How often all lenders may yet crash, besides by chance, until a copy has replaced its own. */
+    private int lenderLosses;
 
     Mishaps(World world, Cluster cluster, boolean losesLenders) {
-      this.losesLenders = losesLenders;
+      lenderLosses = losesLenders ? 8 : 0;
       this.world = world;
       this.cluster = cluster;
       left = world.random().nextInt(4);
@@ -675,10 +675,12 @@ class ArrivingTablesSimulationTest {
         world.count(step);
         if (step.equals("seed.part-begun")) {
           machine.process().sleep(world.between(Duration.ofMillis(100), Duration.ofSeconds(3)));
-          if (losesLenders) {
-            losesLenders = false;
-            crashAll(cluster, NodeKind.PRODUCTION_SHARD);
-          }
+        }
+        if (step.equals("seed.lender-replaced")) {
+          lenderLosses = 0;
+        } else if (lenderLosses > 0 && (step.equals("seed.part-begun") || step.equals("seed.second-lender"))) {
+          lenderLosses--;
+          crashAll(cluster, NodeKind.PRODUCTION_SHARD);
         }
         if (left > 0 && world.chance(0.15)) {
           left--;
