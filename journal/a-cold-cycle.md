@@ -43,6 +43,19 @@ A follower that serves no reads is not cold, and a table under 512 MB is read th
 **A whole cycle did not show the gain.** Both clusters and the load had four cores, with none idle. Requests of 64 and of 512 KB took turns every 3 s, and the merge's p99 was 67 and 75 ms. The same split of a run with no change gave 50 and 80.
 Those two runs, of 10 million rows, held no write over 209 ms. Their p99 was 2 to 3 times the idle one even in the alter phase, which leaves production's disks alone.
 
+## On 32 cores, after both
+
+One run, on another host. Every row was right, the cycle took 80 s, and no node kept over 774 MB of its 1 GB, without its worker.
+
+| phase | idle | branch | alter | merge | swap | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| writes' p99, ms | 24 | **40** | 14 | 19 | **54** | 29 |
+| slowest write, ms | 48 | 72 | 34 | 44 | 55 | 54 |
+| reads' p99, ms | 30 | 87 | 17 | 66 | 103 | 105 |
+
+The reads keep up, and a write's median is 6 ms. **The first copy still takes the p99 to 1.67 times its idle one,** and the swap's quarter of a second to 2.3. The cycle was 23 s longer than before, since the followers' disks now serve reads too, or because of the host.
+Uniform reads ran at 15,900 a second by key, 11,400 for ranges, 13,000 by index and 11,800 for joins. That is more than before, but on two disks, each at 33% to 69% of its 16,000 requests. So ranges now miss half of that.
+
 ## Smaller things
 
 Each figure is the three replicas' processor time for a read, on four cores that they shared with the gateway and the load. One cluster switched between old and new code every 5 s.

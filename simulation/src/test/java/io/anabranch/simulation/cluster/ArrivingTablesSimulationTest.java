@@ -655,7 +655,9 @@ class ArrivingTablesSimulationTest {
     private int left;
     private boolean diskLost;
 
-    /** How often all lenders may yet crash, besides by chance, until a copy has replaced its own. */
+    /**
+     * How often all lenders may yet crash, besides by chance, until a copy has replaced its own.
+     */
     private int lenderLosses;
 
     Mishaps(World world, Cluster cluster, boolean losesLenders) {
@@ -678,7 +680,8 @@ class ArrivingTablesSimulationTest {
         }
         if (step.equals("seed.lender-replaced")) {
           lenderLosses = 0;
-        } else if (lenderLosses > 0 && (step.equals("seed.part-begun") || step.equals("seed.second-lender"))) {
+        } else if (lenderLosses > 0
+            && (step.equals("seed.part-begun") || step.equals("seed.second-lender"))) {
           lenderLosses--;
           crashAll(cluster, NodeKind.PRODUCTION_SHARD);
         }
