@@ -162,12 +162,8 @@ final class BranchCommands {
           } else if (branch.phase() == Branch.Phase.SEEDING && branch.isLocked()) {
             throw Guards.refused(
                 "branch " + name + " is still being created; unlock it once it has been");
-          } else if (branch.missing() != null) {
-            throw Guards.refused(
-                "branch "
-                    + name
-                    + " lacks some tables of its time, so it stays locked; see: anabranch branch status "
-                    + name);
+          } else {
+            Guards.requireUnlockable(branch);
           }
           draft.put(branch.withLock(locked ? new Act(caller.name(), draft.now()) : null));
           Guards.enqueue(

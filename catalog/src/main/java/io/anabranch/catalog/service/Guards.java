@@ -69,7 +69,16 @@ final class Guards {
     }
   }
 
+  static void requireUnlockable(Branch branch) {
+    if (branch.missing() != null) {
+      throw refused(
+          "branch %1$s lacks some tables of its time, so it stays locked; see: anabranch branch status %1$s"
+              .formatted(branch.name()));
+    }
+  }
+
   static void requireUnlocked(Branch branch) {
+    requireUnlockable(branch);
     if (branch.isLocked()) {
       throw refused(
           "branch %1$s is locked; %2$s or an administrator can run: anabranch branch unlock %1$s"

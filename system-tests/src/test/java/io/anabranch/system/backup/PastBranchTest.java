@@ -255,6 +255,7 @@ class PastBranchTest {
     assertOnlyPetsAnswer();
     CLUSTER.ok("branch", "verify", PAST);
     assertThat(CLUSTER.run("branch", "unlock", PAST).toString()).contains("stays locked");
+    assertThat(CLUSTER.run("branch", "resume", PAST).toString()).contains("stays locked");
     CLUSTER.kill(CLUSTER.leader("branch", 0));
     assertThat(CLUSTER.query(PAST, pets)).isEqualTo(then);
     assertOnlyPetsAnswer();
