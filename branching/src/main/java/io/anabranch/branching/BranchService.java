@@ -235,11 +235,13 @@ final class BranchService {
     return host.waiters()
         .until(reached, Duration.ofMillis(await.waitMillis()))
         .thenCompose(_ -> {
+          // A replica that lost the lead meanwhile may have gone back to before the branch.
+          BranchRole.Leadership leading = leadership.get();
           BranchEntry entry = host.data().entry(await.branch());
           if (entry == null) {
             throw MirrorData.noSuchBranch();
           }
-          leadership.get().feeder().requireSameHistory();
+          leading.feeder().requireSameHistory();
           return offLoop(reporter(entry, new ClashWatch.Allowance(0)));
         });
   }
