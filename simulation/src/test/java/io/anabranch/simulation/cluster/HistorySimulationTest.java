@@ -221,9 +221,14 @@ class HistorySimulationTest {
         pause();
         var request = new Messages.CreateBranch(at == null, null, at);
         if (succeeds(() -> client.finish(client.call(Endpoint.CREATE, branch, request)))) {
-          Seen seen = look(branch);
-          world.check(seen.listed().equals(seen.run()), "a branch lists what it has", at, seen);
-          world.count(at == null ? "paused" : "past");
+          // Nobody can compare a table whose values a later merge destroyed.
+          if (at == null || client.call(Endpoint.BRANCH, branch).missing() == null) {
+            Seen seen = look(branch);
+            world.check(seen.listed().equals(seen.run()), "a branch lists what it has", at, seen);
+            world.count(at == null ? "paused" : "past");
+          } else {
+            world.count("past without a table");
+          }
           succeeds(() -> client.finish(client.call(Endpoint.DROP, branch)));
         }
       }
