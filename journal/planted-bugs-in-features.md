@@ -22,3 +22,12 @@ Now each item's count must lie between the updates that were acknowledged before
   That run had no planted bug, and its other steps held under the new rules: `seed merge conflict backfill past shed snapshot blackout`, with 24 faults.
 
 Nothing was planted for foreign keys, sequences, snapshots, overload, moves or builds.
+
+## Two for the checker
+
+Earlier, two bugs were planted in the product for `scripts/faults`.
+
+| Planted | Fault | Found as |
+| --- | --- | --- |
+| The Raft log is not synced | Power loss on all of production | Positions went back, and production's tables were gone |
+| A restarted replica votes at once | Old disk, with the other holder cut off | Nine rules, among them `NO_WRITE_LOST` and `LINEARIZABLE` |
