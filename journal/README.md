@@ -229,6 +229,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [full-size-after-the-first-changes](full-size-after-the-first-changes.md) | Where the time goes halfway to 0.6.0, on 48 shards |
 | [twelve-shards-after-the-second-changes](twelve-shards-after-the-second-changes.md) | Where the time goes once the copy and the builds are quicker, on 12 shards |
 | [faults-at-the-peak](faults-at-the-peak.md) | What six faults cost writes on many machines, before and after |
+| [cost-of-the-fixes-in-0.3.0](cost-of-the-fixes-in-0.3.0.md) | The fixes of 0.3.0, timed against 0.2.0 |
 | [cost-of-the-fixes-in-0.5.0](cost-of-the-fixes-in-0.5.0.md) | The fixes of 0.5.0, timed against 0.4.0 |
 | [waits-on-one-machine](waits-on-one-machine.md) | Restarts, failovers and swaps against their promised times |
 | [leads-of-queries](leads-of-queries.md) | What came of the suspicions about queries |

@@ -9,7 +9,7 @@ After `ROLLBACK TO` a savepoint, the transaction committed what its client had d
 
 **Fix.** Every step asks a majority as it arrives, and answers only after that. A write that waits for a row asks while it waits, so a hot row is held no longer. The finder suggested asking only if the write has a condition or returns rows. A plain `INSERT` also tells that its key was free, so there is no exception.
 
-**Cost.** A write in a transaction waits for one round trip to a follower, without a sync. Transactions of two updates lost about a quarter of their rate; the changelog has the figures.
+**Cost.** A write in a transaction waits for one round trip to a follower, without a sync. Transactions of two updates lost about a quarter of their rate; [the figures](../cost-of-the-fixes-in-0.3.0.md) have the ranges.
 
 **Test.** `CommitProtocolTest.aDeposedLeaderTellsAWriteNothingThatIsStale`, which failed before.
 Two tests relied on the bug to make a step that no follower has: they cut the leader off, and then wrote. They now cut it off as it answers that write.

@@ -1,7 +1,7 @@
 """A shard that a check on a long default ended under 0.4.0 starts on this build, with the memory that it had.
 
 With the argument `branch` the statement runs on a branch.
-With `way-back` it does what docs/limits.md says: a start with more memory, in which the column is dropped.
+With `way-back` it does what the changelog says: a start with more memory, in which the column is dropped.
 With `replicated` it has three replicas, and with `fewer` a shorter check. The control's check reads the column three times.
 
 Status: fixed
