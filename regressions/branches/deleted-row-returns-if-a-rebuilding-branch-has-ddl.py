@@ -1,4 +1,4 @@
-"""An own delete stays until a reset, whatever production does (P4).
+"""An own delete stays until a reset, whatever production does.
 
 Trigger: a live branch with a key of its own has deleted a row of t. One merge gives another table a new key, so the
 branch stands still to rebuild that, and it has DDL on a third table under way. Another merge gives t a new key, and

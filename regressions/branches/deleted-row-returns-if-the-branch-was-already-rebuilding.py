@@ -1,4 +1,4 @@
-"""An own delete stays until a reset, whatever production does (P4).
+"""An own delete stays until a reset, whatever production does.
 
 Trigger: a live branch with a key of its own has deleted a row of t. One merge gives a large table a new key, so the
 branch stands still to rebuild that. Meanwhile another merge gives t a new key, and production then changes the deleted

@@ -1,4 +1,4 @@
-"""A branch that is not fed is `needs_rebase`, and `branch wait` exits 3 for it (P2, P10, interface: Commands).
+"""A branch that is not fed is `needs_rebase`, and `branch wait` exits 3 for it (commands.md).
 
 Trigger: one merge is reverted. Later ones give another table a new key, and then drop the old key's column, which
 holds an older branch. No fault.

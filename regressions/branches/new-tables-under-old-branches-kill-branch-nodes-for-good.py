@@ -1,6 +1,6 @@
 """Production gains tables after many branches were made. Its next large commit kills the branch node for good.
 
-Promise: up to a limit things work, and no node dies. An acknowledged write on a branch is as safe as one in production (D4).
+Promise: up to a limit things work, and no node dies. An acknowledged write on a branch is as safe as one in production.
 Trigger: 200 branches of one table, on 4 shards and 768MB. Production then creates 600 tables, or as many as it may,
 and inserts 60,000 rows in one statement. No fault.
 Right: the branches go on. With `control` the tables come first, and branches are made until one is refused.

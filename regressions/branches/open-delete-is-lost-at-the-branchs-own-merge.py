@@ -1,4 +1,4 @@
-"""An own delete stays until a reset, whatever production does (P4, D4).
+"""An own delete stays until a reset, whatever production does.
 
 Trigger: a branch has a key of its own, (account, code), and an open transaction there has deleted a row. Production
 changes that row's `id`. The branch is merged. Then the transaction commits.

@@ -1,4 +1,4 @@
-"""Locks on rows are exclusive, and a branch has no duplicates (T7, B5).
+"""Locks on rows are exclusive, and a branch has no duplicates.
 
 Trigger: on a branch with a key of its own, an open transaction has updated a row. Another branch merges a new key,
 production changes the row's value of it, and a second writer updates it. Then that merge is reverted, and the transaction commits.

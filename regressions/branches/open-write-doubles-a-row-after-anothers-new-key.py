@@ -1,4 +1,4 @@
-"""A branch has no duplicates, and a row's lock is exclusive (B5, P4, T7).
+"""A branch has no duplicates, and a row's lock is exclusive.
 
 Trigger: a branch has a key of its own, (account, code), and an open transaction there has updated a row. Another branch
 merges a new primary key, and production changes that row's value of it. No fault.

@@ -1,4 +1,4 @@
-"""An own delete stays until a reset, whatever production does (P4, D4).
+"""An own delete stays until a reset, whatever production does.
 
 Trigger: a branch has a key of its own, (account, code), and a transaction there deletes rows on two shards. Production
 changes their `id` and `ref`. The commit is prepared on both, and one is slow to vote. Another branch merges the

@@ -1,6 +1,6 @@
 """Four readers of `GET /merges`, as four consoles on the page Merges are, end the catalog's leader.
 
-Promise: the catalog bounds old merges by their size, takes 1,024 requests, and no node dies (docs/http-api.md, O9, O10).
+Promise: the catalog bounds old merges by their size, takes 1,024 requests, and no node dies (docs/http-api.md).
 Trigger: old merges with 16 MB of SQL in all, which is what the catalog keeps, and a catalog of 256MB.
 Right: each gets the list or 503. The control reads one at a time.
 

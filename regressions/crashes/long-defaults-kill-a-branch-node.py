@@ -1,6 +1,6 @@
 """A schema within its limit, made of a few long defaults, ends a branch node of 512MB.
 
-Promise: up to a limit a statement works, past it it is refused, and no node dies (docs/limits.md, L1, O10).
+Promise: up to a limit a statement works, past it it is refused, and no node dies (docs/limits.md).
 Trigger: with one branch, tables with a default of 900 KB are created on production until 54000 refuses the next.
 Right: every node stays up, and the branch answers. The control's defaults are short. MEMORY sets the nodes' size.
 

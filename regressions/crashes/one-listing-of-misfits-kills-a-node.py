@@ -1,6 +1,6 @@
 """One `branch misfits`, or the console's page of that branch, ends a branch node or the catalog's leader.
 
-Promise: no node dies within the limits; a misfit's reason and key are cut so that a listing can be held (docs/limits.md, O9, O10).
+Promise: no node dies within the limits; a misfit's reason and key are cut so that a listing can be held (docs/limits.md).
 Trigger: 16 shards with 1,000 misfits each, whose reasons and two key parts have 1,000 characters, and a catalog of 256MB.
 Right: the listing is given. The control's keys and values are short. MEMORY sets the shard nodes' size.
 

@@ -1,6 +1,6 @@
 """A user who is developer and approver requests another's open merge again with `--without-rows`, and approves that request.
 
-Promise: only an administrator approves a merge that they requested (S2).
+Promise: only an administrator approves a merge that they requested.
 Trigger: the merge is already open when the second user requests it. Right: `merge approve` is forbidden.
 In the control the second user's request is the first.
 

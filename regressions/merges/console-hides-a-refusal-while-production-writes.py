@@ -1,6 +1,6 @@
 """While production takes writes, the console shows why a command was refused for only a second.
 
-Promise: the console shows a refusal and the rows that block a revert (docs/console.md, A8).
+Promise: the console shows a refusal and the rows that block a revert (docs/console.md).
 Trigger: a blocked Revert on a branch's page, beside writes. It needs chromium and chromedriver.
 Right: the reason is still shown 5 s later. The control has no writes.
 

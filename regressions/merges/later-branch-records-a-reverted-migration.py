@@ -1,4 +1,4 @@
-"""Promise (C8, C9): production's history lists no migration that production lacks; a revert makes a recording refuse.
+"""Promise: production's history lists no migration that production lacks; a revert makes a recording refuse.
 
 Trigger: a migration that widens a column is merged, and not yet recorded. A branch is made, and its tool runs that
 migration again, which changes nothing, and a later one. The merge is reverted. The branch is rebased, merged and recorded.

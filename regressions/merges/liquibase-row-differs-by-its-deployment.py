@@ -1,4 +1,4 @@
-"""Promise (C8, C9): stacked branches can all be recorded, repeatably, and what production has undone is not listed again.
+"""Promise: stacked branches can all be recorded, repeatably, and what production has undone is not listed again.
 
 Trigger: two stacked branches each run the changeset `tax`, so their rows have different `deployment_id`s, as Liquibase gives.
 1. Both are merged and recorded. The first is recorded again. Right: that succeeds.

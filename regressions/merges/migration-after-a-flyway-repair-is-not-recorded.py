@@ -1,4 +1,4 @@
-"""Promise (C8): once a branch is merged and recorded, nothing is pending.
+"""Promise: once a branch is merged and recorded, nothing is pending.
 
 Trigger: production's history lists V4, and then the row of type DELETE with which `flyway repair` strikes it out, as
 after a revert. A branch runs a corrected V4 from a file of the same name, and is merged and recorded.

@@ -1,4 +1,4 @@
-"""Promise (C8, C9): a recording is refused if a reset has discarded the history of a merged migration.
+"""Promise: a recording is refused if a reset has discarded the history of a merged migration.
 
 Trigger: `tax` is merged, and not yet recorded. The branch runs `memo`, whose merge is requested and cancelled, and rolls
 it back. Then it is reset and recorded.

@@ -1,4 +1,4 @@
-"""Promise (C8, C9): a recording is refused if a reset has discarded the branch's history. Any table can be given with --table.
+"""Promise: a recording is refused if a reset has discarded the branch's history. Any table can be given with --table.
 
 Trigger: the history table has a name of its own, as Flyway's `table` or Knex's `tableName` gives. A branch runs a
 migration, and is reset, merged, and recorded with --table.

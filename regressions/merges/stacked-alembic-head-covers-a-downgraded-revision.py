@@ -1,4 +1,4 @@
-"""Promise (C8, C9): production's history lists no migration that production lacks; one that undoes another's record is refused.
+"""Promise: production's history lists no migration that production lacks; one that undoes another's record is refused.
 
 Trigger: `memo` is stacked on Alembic's revision `tax`. `tax` is merged and recorded, and `memo` is rebased. A third branch
 downgrades `tax`, and is merged and recorded. `memo` is rebased again, merged and recorded.

@@ -1,4 +1,4 @@
-"""Promise (C8, C9): once merged and recorded nothing is pending; a history that undoes another branch's record is refused.
+"""Promise: once merged and recorded nothing is pending; a history that undoes another branch's record is refused.
 
 Trigger: a branch upgrades to Alembic's revision `tax`, downgrades, and upgrades to `memo`, a sibling of `tax`.
 Another branch's `tax` is merged and recorded. Then `memo` is merged and recorded.

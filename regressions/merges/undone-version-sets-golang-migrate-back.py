@@ -1,4 +1,4 @@
-"""`record-migrations` refuses a history that undoes what another branch has recorded (merging: Migration tools; C8).
+"""`record-migrations` refuses a history that undoes what another branch has recorded (merging: Migration tools).
 
 Trigger: with golang-migrate, a branch runs versions 2 and 3, and takes 3 back with `down 1`. Another branch runs both,
 and is merged and recorded. Then the first is merged and recorded. The statements are the tool's.

@@ -1,4 +1,4 @@
-"""Promise (C8, C9): production's history lists only migrations that it has; an unsure one is refused.
+"""Promise: production's history lists only migrations that it has; an unsure one is refused.
 
 Trigger: production is at golang-migrate's version 2, and a branch runs 3. Another rolls 2 back, and is merged and recorded.
 Then the first is merged and recorded.

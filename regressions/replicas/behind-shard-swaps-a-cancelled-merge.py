@@ -1,6 +1,6 @@
 """A shard that is put back from a copy applies a merge that was cancelled, and production answers with its values.
 
-Promise: B7, B10, M10, and operating.md (When a shard waits): "If a production shard has lost a change of schema, `status`
+Promise: operating.md (When a shard waits): "If a production shard has lost a change of schema, `status`
 says so ... A shard that is behind the others answers no statement."
 Trigger: one shard's folder is copied while a merge (`USING n * 100`) is armed, as a snapshot of its disk would be. The failpoint
 `catalog.switch.armed` only picks that moment. The merge is cancelled, and a table is created. The shard is put back from the

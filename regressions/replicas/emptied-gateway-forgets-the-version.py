@@ -1,7 +1,7 @@
 """A gateway that starts with an empty folder works as if `upgrade finish` had not been run, and repeats serial values.
 
 Promise: sequences.md: "Once `setval` or `RESTART` has returned, no gateway gives a lower value." The only stated limit is
-"until `upgrade finish`", and this cluster was born on this release. Production needs no catalog (D10).
+"until `upgrade finish`", and this cluster was born on this release. Production needs no catalog.
 Trigger: the catalog is down, and a gateway starts on a new disk ("If only the disk was lost, just start the node again").
 Through it, rows are loaded with their own ids, and `setval` follows. The other gateway then gives a loaded id.
 The control keeps the gateway's folder.

@@ -1,6 +1,6 @@
 """After a restore, a new branch takes the id of one that only the branch cluster knows. Dropping it destroys the other's own writes.
 
-Promise: P4, D4, and operating.md (When a shard waits): "If production and the catalog are put back without the branch cluster
+Promise: operating.md (When a shard waits): "If production and the catalog are put back without the branch cluster
 ... `branch list` shows the branches that only it knows. They can be queried and dropped."
 Trigger: production and the catalog are put back from copies of one moment, older than branch `old`. `branch create new` is
 given while the branch cluster is still down.

@@ -1,6 +1,6 @@
 """Branch shards that were put back from older copies lack a branch's DDL, and `branch list` calls that branch sound.
 
-Promise: `problem` says what is wrong with a branch, and mismatches of catalog and shards are reported (A7, CHANGELOG 0.3.0).
+Promise: `problem` says what is wrong with a branch, and mismatches of catalog and shards are reported (CHANGELOG 0.3.0).
 Trigger: the branch node's folder is copied, the branch gets a column, and the copy is put back. All nodes are stopped for both.
 Right: the branch has the column that `diff` shows, or a `problem`. The control copies after the DDL.
 

@@ -1,4 +1,4 @@
-"""Promise (L1, limits: A schema): a table counts 4 KB and a column about 0.6 KB, so a node of 768MB with four shards holds about 2,000 tables.
+"""Promise (limits: A schema): a table counts 4 KB and a column about 0.6 KB, so a node of 768MB with four shards holds about 2,000 tables.
 
 Trigger: 100 tables of three columns, two of which have an enum of 249 country codes.
 Right: all are made, as in 0.2.0. One got 54000, "drop tables, comments or long constants", though the schema has no long constant.

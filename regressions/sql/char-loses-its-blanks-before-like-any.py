@@ -1,4 +1,4 @@
-"""Promise (Q1): a supported statement gives PostgreSQL's result.
+"""Promise: a supported statement gives PostgreSQL's result.
 
 Trigger: a char(n) column is matched with `LIKE ANY (ARRAY[$1, $2])`, `NOT LIKE ALL` or `~ ANY`.
 Right: the pattern meets the padded value, as with `LIKE $1`. Here it meets the value without its blanks, so other rows are read or deleted.

@@ -1,4 +1,4 @@
-"""Promise (Q1; transactions: Locks): a cursor skips the rows that its own transaction has changed before they are fetched, as in PostgreSQL.
+"""Promise (transactions: Locks): a cursor skips the rows that its own transaction has changed before they are fetched, as in PostgreSQL.
 
 Trigger: between Bind and the first Execute of `... OFFSET 2 FOR UPDATE`, the transaction deletes a row that the OFFSET passes over.
 Right: that row no longer counts, so the cursor begins one row later. Here it gives a row that PostgreSQL does not.

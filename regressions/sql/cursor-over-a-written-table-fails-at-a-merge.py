@@ -1,4 +1,4 @@
-"""Promise (T2, T14): a query keeps its instant to the last row across a swap, and an open transaction survives a harmless one.
+"""Promise: a query keeps its instant to the last row across a swap, and an open transaction survives a harmless one.
 
 Trigger: a transaction writes a table, and opens a cursor with no FOR UPDATE and a subquery on it for each row. A merge then adds a column to the table that it reads.
 Right: all its rows, as without the write. Here the next fetch gives 40001, "the schema changed while the statement was sending rows".

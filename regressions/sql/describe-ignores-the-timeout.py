@@ -1,4 +1,4 @@
-"""Promise (C5): statement_timeout works.
+"""Promise: statement_timeout works.
 
 Trigger: the shards are silent, and a client prepares a statement with Parse, Describe and Sync, as pgx and asyncpg do.
 Right: an answer or 57014 after the timeout of 1 s. Here it waits for 20 s. So does a Bind whose parameter is malformed.

@@ -1,4 +1,4 @@
-"""Promise (Q1): a supported statement gives PostgreSQL's result.
+"""Promise: a supported statement gives PostgreSQL's result.
 
 Trigger: the first connection that a gateway accepts asks for `pg_backend_pid()`.
 Right: a positive number. Here it is 0, which libpq also gives for a connection that is not open.

@@ -1,4 +1,4 @@
-"""Promise (Q1): a subquery that CASE, COALESCE or AND never needs raises no error, as in PostgreSQL.
+"""Promise: a subquery that CASE, COALESCE or AND never needs raises no error, as in PostgreSQL.
 
 Trigger: the query's only table read is such a subquery, and its key is computed from a parameter: `id = $1::int` with 'abc'.
 Right: the guard's answer. Here it gives 22P02 (or 22012 for `10 / $1`).

@@ -1,4 +1,4 @@
-"""Promise (L1): up to a limit a statement works; past it, it gets the stated error and changes nothing.
+"""Promise: up to a limit a statement works; past it, it gets the stated error and changes nothing.
 
 Trigger: one transaction of 45 KB makes 1,000 indexes on `at AT TIME ZONE zone`, where the zone is a column.
 Right: it works, as in 0.2.0, or gets 54000. Here the catalog runs out of heap and ends, and the client gets 40003 after 30 s.

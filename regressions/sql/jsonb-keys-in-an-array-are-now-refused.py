@@ -1,4 +1,4 @@
-"""Promise (Q4): the listed jsonb operators and functions give PostgreSQL's values.
+"""Promise: the listed jsonb operators and functions give PostgreSQL's values.
 
 Trigger: a path or a list of keys is written `ARRAY['a', 'b']`, which is how psycopg2 sends a Python list.
 Right: PostgreSQL's answers, which 0.2.0 gave. Here each gets 0A000.

@@ -1,4 +1,4 @@
-"""Promise (Q1): a supported statement gives PostgreSQL's result.
+"""Promise: a supported statement gives PostgreSQL's result.
 
 Trigger: a path into jsonb is an ARRAY[...] of char(n), of integers or of booleans.
 Right: a char loses its trailing blanks, and the others are refused. Here the first reads another key, and the others are taken as texts.

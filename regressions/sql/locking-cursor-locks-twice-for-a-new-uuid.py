@@ -1,4 +1,4 @@
-"""Promise (Q1, T7; transactions: Locks): FOR UPDATE locks the rows that it returns, and a function takes effect once for a row.
+"""Promise (transactions: Locks): FOR UPDATE locks the rows that it returns, and a function takes effect once for a row.
 
 Trigger: a cursor that locks, in which the gateway computes gen_random_uuid() or clock_timestamp(). No write and no fault.
 Right: a pick of 3 rows from a random key locks 3, and each advisory lock is taken once.

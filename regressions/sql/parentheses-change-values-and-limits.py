@@ -1,4 +1,4 @@
-"""Promise (Q1): a supported statement gives PostgreSQL's result.
+"""Promise: a supported statement gives PostgreSQL's result.
 
 Trigger: parentheses around an INSERT's VALUES, or around a query with LIMIT that ORDER BY follows. PostgreSQL ignores both pairs.
 Here the VALUES become a query, whose columns get a common type first: a date literal gets 42804, and a numeric beside a real is stored rounded.

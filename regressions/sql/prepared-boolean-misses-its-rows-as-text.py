@@ -1,4 +1,4 @@
-"""Promise (C2): if a prepared statement cannot be planned with the described types, "it converts the value exactly, or fails".
+"""Promise: if a prepared statement cannot be planned with the described types, "it converts the value exactly, or fails".
 
 Trigger: a merge turns a boolean and a timestamptz column into text. A client that prepared `WHERE paid = $1` and `WHERE at = $1`
 before sends `t` and an ISO time, as postgres.js does for those types.

@@ -1,4 +1,4 @@
-"""Promise (C2): a prepared statement reads a parameter as the type that was described, or fails.
+"""Promise: a prepared statement reads a parameter as the type that was described, or fails.
 
 Trigger: a merge turns numeric(8,2) and integer columns into text. Statements that were prepared before compare them with a parameter.
 Right: the rows that they gave before, or an error, as PostgreSQL's 42883. Here `price = $1` with 1.5 misses its row, which holds 1.50,

@@ -1,4 +1,4 @@
-"""Promise (C2): a prepared statement reads a parameter as the type that was described, or fails.
+"""Promise: a prepared statement reads a parameter as the type that was described, or fails.
 
 Trigger: a merge turns numeric columns into text. Statements that were prepared before compare them with a parameter through a subquery, a UNION or ON CONFLICT.
 Right: the answers that they gave before, or an error. Here 1.5 no longer equals 1.50, and an upsert inserts it beside that key.

@@ -1,4 +1,4 @@
-"""Promise (C2): a prepared statement works across a swap; with a column added under `*` it "returns the columns that it had".
+"""Promise: a prepared statement works across a swap; with a column added under `*` it "returns the columns that it had".
 
 Trigger: a merge adds a column. Statements that were prepared before sort by a position after `*`, or take a UNION of `*`.
 Right: the rows that they gave before, or PostgreSQL's 0A000. Here they sort by, and are distinct by, a column that the client never sees.

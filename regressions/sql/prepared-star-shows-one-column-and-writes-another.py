@@ -1,4 +1,4 @@
-"""Promise (C2, Q1): a prepared statement works across a swap, or fails with 0A000.
+"""Promise: a prepared statement works across a swap, or fails with 0A000.
 
 Trigger: a merge renames a column and adds another under its name, as in `RENAME balance TO old_balance; ADD balance bigint USING old_balance`.
 A prepared `SELECT *` or `RETURNING *` then shows the renamed column as `balance`, while WHERE, SET and ORDER BY mean the new one.

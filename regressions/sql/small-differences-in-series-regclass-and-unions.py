@@ -1,4 +1,4 @@
-"""Promise (Q1, Q2, C6): a statement gives PostgreSQL's result and SQLSTATE, or 0A000.
+"""Promise: a statement gives PostgreSQL's result and SQLSTATE, or 0A000.
 
 Trigger: each statement below. The control runs forms that are right.
 

@@ -1,4 +1,4 @@
-"""Promise (L1, limits: A schema): a table or index counts 4 KB, so a node of 768MB with four shards holds about 2,000 tables.
+"""Promise (limits: A schema): a table or index counts 4 KB, so a node of 768MB with four shards holds about 2,000 tables.
 
 Trigger: ten small tables each get an index on `at AT TIME ZONE zone`, where the zone is a column.
 Right: all are made, as in 0.2.0. Here one gets 54000, "drop tables, comments or long constants", though the schema has no long constant.

@@ -1,4 +1,4 @@
-"""`branch rebase` returns once the branch is rebased (A1, A6; commands: Branches).
+"""`branch rebase` returns once the branch is rebased (commands: Branches).
 
 Trigger: the schema has Flyway's table, and production's gateway is paused. The branch has never run Flyway.
 Right: the command ends, with its warning at most. Instead it prints nothing for as long as the gateway is silent,

@@ -1,4 +1,4 @@
-"""A live branch is kept fed, and `branch wait` returns (B12, B13, P2, P9).
+"""A live branch is kept fed, and `branch wait` returns.
 
 Trigger: a branch has a key of its own, and 150 clients keep inserting rows on several shards at once. Another branch
 merges a new key for that table.

@@ -1,4 +1,4 @@
-"""A lone statement gets no error from one fault (D8), and a query goes on when its node is silent (transactions.md).
+"""A lone statement gets no error from one fault, and a query goes on when its node is silent (transactions.md).
 
 Trigger: only the link between the gateway and a shard's leader is cut. Small reads and writes go by way of a follower.
 Then a lone SELECT reads 3 MB, and a REPEATABLE READ transaction from before the cut goes on.

@@ -1,6 +1,6 @@
 """A DISTINCT or GROUP BY of many groups at REPEATABLE READ gets 40001 when the node that it reads from crashes, though every replica has its snapshot.
 
-Promise: REPEATABLE READ reads one snapshot across changes of leader, and its only limit is 72000 (T6). transactions.md lists when a query fails
+Promise: REPEATABLE READ reads one snapshot across changes of leader, and its only limit is 72000. transactions.md lists when a query fails
 with its node, and groups are not among those cases.
 Trigger: the shard's leader is killed during a SELECT DISTINCT of a few seconds. Right: its result.
 With `control` it has no DISTINCT, and the leader is killed in the same way.

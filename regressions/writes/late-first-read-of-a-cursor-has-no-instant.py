@@ -1,6 +1,6 @@
 """A query whose only read of a table comes after its first row has no instant until then.
 
-Promise: "A long result keeps its instant to the last row, also across a schema swap" (T2), with PostgreSQL's result (Q1).
+Promise: "A long result keeps its instant to the last row, also across a schema swap", with PostgreSQL's result.
 Trigger, with no fault: a cursor over a series has given its first row, which did not need its one subquery on t. Then another client deletes
 the rows of t; for a second such cursor, t is merged. Right: each counts the rows that t had when it began, as on PostgreSQL.
 With `control` the first row needs the subquery too.

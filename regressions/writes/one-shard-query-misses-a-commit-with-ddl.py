@@ -1,6 +1,6 @@
 """A query of one shard misses a commit that another client has already seen, if that commit holds DDL.
 
-Promise: a query always sees "a commit that any client had seen a part of, before the query began" (T3; transactions.md, What a statement sees).
+Promise: a query always sees "a commit that any client had seen a part of, before the query began" (transactions.md, What a statement sees).
 Trigger: transactions each create a table, and set rows a and b, on two shards, to n. The leaders of the catalog and of b's shard stall in turn, for 50 ms at most.
 One client reads a = n. After that a client of the other gateway reads b, with a query of one shard that has a subquery, and gets n - 1.
 Right: b >= a, as on PostgreSQL. With `control` the second query has no subquery.

@@ -1,6 +1,6 @@
 """A query sees a commit, but not the earlier one that its connection had read.
 
-Promise: a query never sees "a commit, but not one that its connection had made or read before" (T4; transactions.md, What a statement sees).
+Promise: a query never sees "a commit, but not one that its connection had made or read before" (transactions.md, What a statement sees).
 Trigger, with no fault, on three gateways: a slow report has begun. A transaction on two shards sets a = 1. Another connection reads that 1
 with a query of one shard that has a subquery, and then writes it into b, on a third shard. The report gives b = 1 and a = 0.
 Right: b <= a, as on PostgreSQL. With `control` the copier's query has no subquery.

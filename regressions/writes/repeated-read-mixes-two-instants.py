@@ -1,6 +1,6 @@
 """A query of one shard with several reads mixes two instants if its first request is sent twice: it gives rows twice, or loses them.
 
-Promise: a query reads at one instant, through subqueries and UNION (T2). Pausing or cutting off a node never costs a right answer (D3).
+Promise: a query reads at one instant, through subqueries and UNION. Pausing or cutting off a node never costs a right answer.
 Trigger: the answer to the first read of a UNION ALL comes late, here since the gateway is paused for 2.5 s (a cut link or a stalled leader
 does the same), so the gateway sends it again. Meanwhile another client moves 10 rows from the first part's condition to the second's.
 Right: each of the 4,000 rows once. With `control` the pause is 0.5 s, and nothing is sent again.

@@ -1,6 +1,6 @@
 """statement_timeout and cancel do nothing while the gateway asks silent shards for the schema or for positions.
 
-Promise: cancel and the three timeouts work (C5); "a cancel or statement_timeout also ends the wait for a shard that does not answer" (transactions.md).
+Promise: cancel and the three timeouts work; "a cancel or statement_timeout also ends the wait for a shard that does not answer" (transactions.md).
 Trigger: production's node is frozen (a lost majority does the same). Catalog queries, a COPY FROM, a query of an unknown table,
 DDL and anabranch_positions() run with statement_timeout = 1 s. None can have committed anything.
 Right: 57014 after about 1 s, as a SELECT of a table gets. The script allows 10 s. With `control` only that SELECT runs.
