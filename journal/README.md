@@ -235,5 +235,9 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [leads-of-queries](leads-of-queries.md) | What came of the suspicions about queries |
 | [leads-of-branches](leads-of-branches.md) | What came of the suspicions about branches and migrations |
 | [leads-of-limits](leads-of-limits.md) | What came of the suspicions about limits |
+| [leads-of-backups](leads-of-backups.md) | What came of the suspicions about backups, disks and clocks |
+| [leads-of-machines](leads-of-machines.md) | What came of the suspicions about machines and upgrades |
+| [leads-of-merges](leads-of-merges.md) | What came of the suspicions about merges and access |
+| [leads-of-writes](leads-of-writes.md) | What came of the suspicions about writes and clients |
 | [two-timeouts](two-timeouts.md) | Tests that failed now and then, and why |
 | [documents-of-0.4.0-that-disagreed](documents-of-0.4.0-that-disagreed.md) | Twenty-nine places where the documents of 0.4.0 disagreed |
