@@ -70,7 +70,14 @@ So updates are upserts under a savepoint, and fall back to the first plan when a
 
 ## Speed, and what binds
 
-The aims were 500,000 rows a second copied, and twice the changes a second of PostgreSQL's subscriber. Both are missed: [the figures](../docs/import.md#speed) are 0.7 to 0.8 of PostgreSQL's.
+The aims were 500,000 rows a second copied, and twice the changes a second of PostgreSQL's subscriber. Both are missed: the figures are 0.7 to 0.8 of PostgreSQL's.
+`scripts/import-speed FOLDER PORT` copies pgbench's 2 million accounts, and then applies a backlog of 80,000 of its transactions. Three runs, with everything on one machine of 32 cores:
+
+| a second | three shards of three replicas | PostgreSQL 15's subscriber, with no standby |
+| --- | --- | --- |
+| rows copied | 266,000 to 315,000 | 316,000 to 462,000 |
+| changes applied | 49,000 to 54,000 | 64,000 to 71,000 |
+
 With 4 million rows the copy made 333,000 to 347,000 a second, beside 346,000 to 375,000. Those three runs were cut off before their changes.
 
 | processor seconds | each of 3 shard nodes | the gateway | the command, with its start | wall |
