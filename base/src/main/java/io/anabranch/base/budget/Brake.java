@@ -63,7 +63,6 @@ final class Brake {
       long limit =
           Math.min(usualMean.limitNanos(seen.ledHere() ? 1 : SLACKS_OF_A_FOLLOWER), largest);
       silentSteps = 0;
-      if (working && seen.ledHere()) System.out.println(java.time.Instant.now().toString().substring(11,21)+" BRAKE n="+seen.count()+" mean="+mean/1000+" limit="+limit/1000+" pace="+(int)(pace*100));
       slowReports = mean > limit ? slowReports + 1 : 0;
       // One stall is no queue.
       if (slowReports > 1) {

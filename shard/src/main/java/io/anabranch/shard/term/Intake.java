@@ -78,7 +78,6 @@ public final class Intake {
         };
     if (queued.incrementAndGet() > NEWCOMERS_A_TURN && (stake == Stake.NONE || resent)) {
       newcomers.add(counted);
-      lined.incrementAndGet();
       if (inLine.getAndIncrement() == 0) {
         term.shard().loop().execute(this::letSomeIn);
       }
@@ -110,16 +109,7 @@ public final class Intake {
     }
   }
 
-  private final AtomicInteger lined = new AtomicInteger();
-  private long enteredBefore;
-  private int linedTicks;
   public void tick() {
-    long all = entered.get() - enteredBefore;
-    enteredBefore += all;
-    int n = lined.getAndSet(0);
-    linedTicks = n * 8 > all ? linedTicks + 1 : 0;
-    if (n > 0) System.out.println(java.time.Instant.now().toString().substring(11,21)+" LINE "+n+" of "+all);
-    if (linedTicks > 1 && io.anabranch.base.Knobs.on("line")) term.shard().scheduler().budget().giveWay();
     if (!watched.get()) {
       usual.calm(done.get(), term.nanos());
     }

@@ -135,8 +135,8 @@ final class Job {
     if (build.live()) {
       // Catching up never rests, since writes add to its work.
       var slices = new CatchingUp(ledger, rocks.reads(), build, scheduler::nanos);
-      inSlices(slices::runFrom, SHORTEST_SLICE_NANOS, used -> { await(slices.fetched()); if (io.anabranch.base.Knobs.on("rest")) await(scheduler.after(Duration.ofNanos((long) (used * Math.min(10, 1 / scheduler.budget().pace() - 1))))); });
-      if (!io.anabranch.base.Knobs.on("nohot")) new HotRows(rocks, runner, build).fetch(hotKeys, this::await);
+      inSlices(slices::runFrom, SHORTEST_SLICE_NANOS, _ -> await(slices.fetched()));
+      new HotRows(rocks, runner, build).fetch(hotKeys, this::await);
     }
     Failpoints.reach("build.caught-up");
     long caughtUp = scheduler.nanos();
@@ -263,7 +263,7 @@ final class Job {
    */
   private BooleanSupplier allowance(long queued, long shortestNanos) {
     long start = scheduler.nanos();
-    long nanos = Math.clamp((long) ((start - queued) / 3 * (io.anabranch.base.Knobs.on("slice") ? scheduler.budget().pace() : 1) / (io.anabranch.base.Knobs.on("thin") ? 5 : 1)), shortestNanos, LONGEST_SLICE_NANOS);
+    long nanos = Math.clamp((start - queued) / 3, shortestNanos, LONGEST_SLICE_NANOS);
     AtomicLong least = new AtomicLong();
     return () -> Math.max(least.addAndGet(LEAST_NANOS_PER_KEY), scheduler.nanos() - start) < nanos;
   }
