@@ -6,15 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.store.rocks.Miss;
+import io.anabranch.store.rocks.Residence;
 import io.anabranch.store.rocks.SimulatedResidence;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,16 +28,10 @@ class ColdBuildTest {
   @TempDir Path folder;
   private Replica replica;
 
-  @BeforeEach
-  void fill() {
+  private void fill(Residence residence) {
     replica =
         new Replica(
-            folder,
-            Storage.tiny(
-                Replica.SCHEDULER,
-                true,
-                _ -> Long.MAX_VALUE,
-                () -> new SimulatedResidence(10_000)));
+            folder, Storage.tiny(Replica.SCHEDULER, true, _ -> Long.MAX_VALUE, () -> residence));
     replica.reshape(Map.of(ROOT, Tables.ROOT));
     LongStream.range(0, ROWS)
         .forEach(id -> replica.apply(batch -> batch.write(ROOT, key(id), null, row(id, "old"))));
@@ -50,13 +45,26 @@ class ColdBuildTest {
 
   @Test
   void theRowsThatWereReadDuringABuildAreInMemoryAfterIt() {
+    fill(new SimulatedResidence(10_000));
     copyWhile(() -> replica.ask(store -> store.tree(ROOT, null).get(key(7))));
     assertThat(copiedFromMemory(7)).contains(row(7, "old"));
     assertThatThrownBy(() -> copiedFromMemory(8)).isInstanceOf(Miss.class);
   }
 
   @Test
+  void aWarmStoreLeavesTheRowsOfSmallFilesToThePageCache() {
+    fill(Residence.MEMORY);
+    copyWhile(() -> replica.ask(store -> store.tree(ROOT, null).get(key(7))));
+    Function<Store, Optional<Bytes>> fromBlockCache =
+        store -> Optional.ofNullable(store.reads().briefly(() -> store.tree(COPY, null).get(key(7))));
+    assertThat(replica.ask(fromBlockCache)).isEmpty();
+    replica.ask(store -> store.tree(COPY, null).get(key(7)));
+    assertThat(replica.ask(fromBlockCache)).contains(row(7, "old"));
+  }
+
+  @Test
   void catchingUpFetchesTheRowsThatWereWritten() {
+    fill(new SimulatedResidence(10_000));
     copyWhile(() ->
         LongStream.range(0, ROWS / 2)
             .forEach(id ->

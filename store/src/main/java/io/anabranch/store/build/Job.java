@@ -129,7 +129,9 @@ final class Job {
     boolean small = isSmall(start, runner.workers()) && (start.loaded() || isCheap());
     BuildFolder folder = small ? buildFolder : buildFolder.with(runner.chore(this::caching));
     Build build = start.loaded() ? start : small ? copy() : bulkLoad(folder);
-    List<Bytes> hotKeys = small ? List.of() : read.latestFirst();
+    // Reading back has brought smaller files into the page cache, unless that is short of room.
+    boolean onDisk = folder.caching() == Caching.DIRECT || rocks.reads().isCold();
+    List<Bytes> hotKeys = small || !onDisk ? List.of() : read.latestFirst();
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();
     if (build.live()) {
