@@ -75,6 +75,7 @@ public final class Budget {
   private volatile long workerRanAt;
   private volatile long workerAwaitedAt;
   private volatile long awaitedAt;
+  private volatile long queuedAt;
 
   // The rest belongs to the chain of timers.
   private long steppedAt;
@@ -100,6 +101,7 @@ public final class Budget {
     workerRanAt = askedToGiveWayAt;
     workerAwaitedAt = askedToGiveWayAt;
     awaitedAt = askedToGiveWayAt;
+    queuedAt = askedToGiveWayAt;
     shares = new Shares(processors, steppedAt);
     ceiling = new Ceiling(processors);
     room = new Room(processors);
@@ -182,6 +184,19 @@ public final class Budget {
 
   public boolean givesWay() {
     return isRecent(askedToGiveWayAt);
+  }
+
+  /**
+   * Hears that many requests wait for a leader's loop. The brake cannot tell, since commits pass
+   * them.
+   */
+  public void requestsQueue() {
+    queuedAt = scheduler.nanos();
+  }
+
+  /** Returns whether that was so within the last second. */
+  public boolean hasQueue() {
+    return isRecent(queuedAt);
   }
 
   /** Hears that the worker process has a task. It pays nothing, but lesser work makes way. */

@@ -124,6 +124,16 @@ class BudgetTest {
   }
 
   @Test
+  void aQueueOfRequestsIsRememberedForASecond() {
+    assertThat(budget.hasQueue()).isFalse();
+    budget.requestsQueue();
+    time.run(Duration.ofMillis(900));
+    assertThat(budget.hasQueue()).isTrue();
+    time.run(Duration.ofMillis(200));
+    assertThat(budget.hasQueue()).isFalse();
+  }
+
+  @Test
   void workThatHarmsNothingSoonGetsMostOfTheMachine() {
     chanceOfWaiting = _ -> 0;
     usualP99();

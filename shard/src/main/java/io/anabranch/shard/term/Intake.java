@@ -88,6 +88,7 @@ public final class Intake {
   }
 
   private void letSomeIn() {
+    term.shard().scheduler().budget().requestsQueue();
     int count = Math.min(inLine.get(), NEWCOMERS_A_TURN);
     for (int i = 0; i < count; i++) {
       newcomers.remove().run();

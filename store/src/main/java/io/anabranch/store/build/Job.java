@@ -58,6 +58,15 @@ final class Job {
 
   private static final long LONGEST_SLICE_NANOS = 5_000_000;
 
+  /** A slice may last one part in so many of the time for which it had queued. */
+  private static final int PARTS_OF_A_WAIT = 3;
+
+  /**
+   * Behind many small requests, that share would lengthen their queue, and so its own next slice
+   * (journal/a-busy-loop-in-a-merge.md).
+   */
+  private static final int PARTS_OF_A_WAIT_BEHIND_REQUESTS = 15;
+
   /** Ends a slice under a simulated clock too, which stands still. */
   private static final long LEAST_NANOS_PER_KEY = 4_000;
 
@@ -265,7 +274,8 @@ final class Job {
    */
   private BooleanSupplier allowance(long queued, long shortestNanos) {
     long start = scheduler.nanos();
-    long nanos = Math.clamp((start - queued) / 3, shortestNanos, LONGEST_SLICE_NANOS);
+    int parts = scheduler.budget().hasQueue() ? PARTS_OF_A_WAIT_BEHIND_REQUESTS : PARTS_OF_A_WAIT;
+    long nanos = Math.clamp((start - queued) / parts, shortestNanos, LONGEST_SLICE_NANOS);
     AtomicLong least = new AtomicLong();
     return () -> Math.max(least.addAndGet(LEAST_NANOS_PER_KEY), scheduler.nanos() - start) < nanos;
   }
