@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -53,13 +53,28 @@ class ColdBuildTest {
 
   @Test
   void aWarmStoreLeavesTheRowsOfSmallFilesToThePageCache() {
-    fill(Residence.MEMORY);
+    var memory = new SimulatedResidence(10_000);
+    var cold = new AtomicBoolean();
+    fill(
+        new Residence() {
+          @Override
+          public boolean isCold() {
+            return cold.get();
+          }
+
+          @Override
+          public <T> T watch(Miss.Read what, Supplier<T> read, Runnable waited) {
+            return memory.watch(what, read, waited);
+          }
+
+          @Override
+          public boolean lacks(Miss.Read read) {
+            return memory.lacks(read);
+          }
+        });
     copyWhile(() -> replica.ask(store -> store.tree(ROOT, null).get(key(7))));
-    Function<Store, Optional<Bytes>> fromBlockCache =
-        store -> Optional.ofNullable(store.reads().briefly(() -> store.tree(COPY, null).get(key(7))));
-    assertThat(replica.ask(fromBlockCache)).isEmpty();
-    replica.ask(store -> store.tree(COPY, null).get(key(7)));
-    assertThat(replica.ask(fromBlockCache)).contains(row(7, "old"));
+    cold.set(true);
+    assertThatThrownBy(() -> copiedFromMemory(7)).isInstanceOf(Miss.class);
   }
 
   @Test
