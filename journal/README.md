@@ -63,6 +63,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [warming-followers](warming-followers.md) | A follower warms up before it leads |
 | [compiling-without-guesses](compiling-without-guesses.md) | A new leader keeps its compiled code, and a merge leaves the lead where it is |
 | [backlog-in-a-merge](backlog-in-a-merge.md) | Compactions wait for a build, and a busy leader's own build is waited for |
+| [a-busy-loop-in-a-merge](a-busy-loop-in-a-merge.md) | Catching up takes thinner slices while requests queue, and hot rows are fetched only from the disk |
 | [leading-in-a-merge](leading-in-a-merge.md) | The lead goes to the first replica that has built, and what a handover costs on real machines |
 | [one-bad-machine](one-bad-machine.md) | Lost packets count as a delay, a pile of requests moves the lead at once, and a dead process is not waited for |
 | [gathering-requests](gathering-requests.md) | A leader reads each request as it comes, and misses the cache without exceptions |

@@ -59,4 +59,4 @@ Each such successor that we traced with writes of over 400 ms had a full machine
 | A handover; a kill | 78; 246 | 80; 303 |
 
 A handover is now free there, and **the merge still misses the 300 ms, with no handover too**. So the longer wait stays, and "Wait no longer for a busy leader's build than for any other's" was reverted.
-These merges were not traced. [An earlier trace](backlog-in-a-merge.md#what-is-left) found that a merge takes a third of a leader's capacity. Nor were the slow seconds after the swap, which the entry on [compiling](compiling-without-guesses.md#the-result) did not see.
+These merges were [traced later](a-busy-loop-in-a-merge.md). [An earlier trace](backlog-in-a-merge.md#what-is-left) found that a merge takes a third of a leader's capacity. The slow seconds after the swap, which the entry on [compiling](compiling-without-guesses.md#the-result) did not see, were its backlog.
