@@ -55,3 +55,38 @@ They were switched inside one cluster at 10,500 a second, whose merges did and u
 
 The loop waits for a core while the two have 0.4 idle. Our reading is that the threads that it wakes take its own. In `SCHED_BATCH` they cannot, and its worst second's wait was 12 to 20%, against 14 to 25. But they would then also wait behind a compaction or a compiler at any load, for up to a tick.
 That was not measured, and [this kernel packs threads](quiet-builds.md#asking-the-kernel-for-other-treatment) onto few cores, so part of the gain may be its own. A filter in front of the before-images would save at most 6% of a core, and was not built.
+
+## The result
+
+The earlier code and both changes ran in turn on twelve cores, each in a new cluster, with `scripts/new-leader DIR warm capacity cycle handover --rows 1000000`. Every sum was right, nothing failed, and no lead moved in a cycle.
+In all runs but the third with both changes, a tracing copy of the script ended the merge at the swap, and not at the branch's rebase.
+
+| slowest operation, ms (count over 300 ms) | before | with both changes |
+| --- | --- | --- |
+| Capacity, thousands a second | 18.4, 14.7, 12.0 | 17.7, 17.3, 14.4 |
+| Branch and alter | 173, 678 (526), 68 | 138, 143, **364 (91)** |
+| The merge | 1,223 (30,220), 664 (4,182), 1,293 (17,843) | 198, 257, **474 (460)** |
+| The 13 s after it | 911 (34,887), 422 (337), 889 (10,554) | 203, 71, 205 |
+| A handover | 137, 352 (39), 527 (196) | 105, 183, **673 (2,458)** |
+
+**Two runs of three held no write for 300 ms, and the third missed.** The machine's other cores were overloaded during the later runs, and the same two cores then did up to a third less.
+The third run was late in phases that neither change touches, too. Its merge was late in its first three seconds, and not at the swap.
+
+Each change also ran alone, twice, in those noisy minutes. Neither was enough.
+
+| slowest operation, ms (count over 300 ms) | capacity | the merge | the 13 s after it |
+| --- | --- | --- | --- |
+| Thin slices alone, at any load | 11.9, 18.6 | 416 (194), 872 (19,748) | 144, 624 (14,286) |
+| No fetch alone | 13.8, 16.2 | 552 (267), 952 (11,772) | 194, 414 (111) |
+| Both, by the same switches | 16.5 | 310 (1) | 284 |
+
+The second run with thin slices began its cycle 1.4 s behind, before any work. The script seems to have taken the load's start for calm.
+
+The leader's catching up took 1.2 and 1.9 s in two runs with both changes, where it had taken 1.3 to 2.1 with its fetch. On a loop that stays full it can take five times as long as before.
+
+## What is left
+
+- **There is little room.** While it catches up, the loop is still busy for 75 to 80% of the time, and waits for a core for the rest. A host that slows it by a fifth brings the backlog back.
+- Nothing was changed at a build's start, where the flush, the before-images and the compiler held writes for up to 0.5 s.
+- The brake is still blind to requests that queue.
+- A table over 512 MB still has its hot rows fetched. That was not run at this rate.
