@@ -58,11 +58,24 @@ public final class SqlConnection {
   private final Conversation conversation;
 
   public SqlConnection(Services services, String database) {
+    this(services, database, "admin", true);
+  }
+
+  private SqlConnection(Services services, String database, String user, boolean mayWrite) {
     this.services = services;
 
     var session =
-        new Session(services, 1, "admin", () -> false, true, database, Settings.INITIAL, output);
+        new Session(services, 1, user, () -> false, mayWrite, database, Settings.INITIAL, output);
     conversation = new Conversation(session, new StatementCache(), input, output);
+  }
+
+  /** Connects with the rights that the shards now list for a user, as a new gateway would. */
+  public static SqlConnection as(String user, Services services, String database) {
+    var users = new Users(services.cluster(), services.scheduler(), new NewestUsers(null));
+    if (users.refresh().find(user).isEmpty()) {
+      throw new AssertionError("the shards do not list " + user);
+    }
+    return new SqlConnection(services, database, user, users.mayWrite(user));
   }
 
   public io.anabranch.base.Scheduler scheduler() {

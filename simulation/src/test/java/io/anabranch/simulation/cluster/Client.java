@@ -205,6 +205,12 @@ public final class Client {
     callUntil(Endpoint.MERGE_WAIT, branch, Messages.Empty.EMPTY, MergeStatus::settled);
   }
 
+  /** Starts to move a node's replicas away, in a cluster of three. Any other may take them. */
+  public void drain(Machine node) {
+    MoveSimulationTest.apply(
+        world, this, director, MoveSimulationTest.file(cluster, 3, List.of(node)));
+  }
+
   /** Waits for an operation to end, and throws its problem. */
   public void finish(io.anabranch.api.Operation operation) {
     while (!operation.finished()) {

@@ -124,7 +124,8 @@ public final class Cluster implements AutoCloseable {
     return moving(world, retention, replicas, Duration.ofSeconds(10));
   }
 
-  static Cluster moving(World world, LogRetention retention, int replicas, Duration rebuildAfter) {
+  public static Cluster moving(
+      World world, LogRetention retention, int replicas, Duration rebuildAfter) {
     return new Cluster(
         world, retention, false, FeedBudget.DEFAULT, replicas, true, rebuildAfter, 0);
   }
@@ -205,7 +206,7 @@ public final class Cluster implements AutoCloseable {
     return budget.timesTheMirror() == 0;
   }
 
-  List<Machine> shardNodes() {
+  public List<Machine> shardNodes() {
     return machines.stream()
         .filter(
             node -> node.kind == NodeKind.PRODUCTION_SHARD || node.kind == NodeKind.BRANCH_SHARD)

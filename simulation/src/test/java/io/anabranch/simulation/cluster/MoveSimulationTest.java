@@ -4,6 +4,7 @@ import io.anabranch.api.ApiException;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Messages;
 import io.anabranch.api.MoveList;
+import io.anabranch.base.Scheduler;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.shard.HeldReplicas;
 import io.anabranch.simulation.Seeds;
@@ -96,7 +97,7 @@ class MoveSimulationTest {
     return Files.exists(node.folder().resolve(HeldReplicas.folderName(shard)));
   }
 
-  static MoveList apply(World world, Client client, SimulatedProcess director, String file) {
+  static MoveList apply(World world, Client client, Scheduler director, String file) {
     while (true) {
       try {
         MoveList planned = client.call(Endpoint.CONFIG_APPLY, "", new MoveList.Apply(file));

@@ -8,6 +8,9 @@ import io.anabranch.simulation.story.model.Control;
 import io.anabranch.simulation.story.model.Copy;
 import io.anabranch.simulation.story.model.Cursors;
 import io.anabranch.simulation.story.model.Ddl;
+import io.anabranch.simulation.story.model.Dml;
+import io.anabranch.simulation.story.model.Edit;
+import io.anabranch.simulation.story.model.Filter;
 import io.anabranch.simulation.story.model.Prepared;
 import io.anabranch.simulation.story.model.Query;
 import io.anabranch.simulation.story.model.Reset;
@@ -15,6 +18,7 @@ import io.anabranch.simulation.story.model.State;
 import io.anabranch.simulation.story.model.Step;
 import io.anabranch.simulation.story.model.Table;
 import io.anabranch.simulation.story.model.Unmodelled;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +32,7 @@ final class Author {
   private static final int EVENTS = Integer.getInteger("events", 150);
   private static final List<String> BRANCHES = List.of("a", "b", "c");
   private static final int CONNECTIONS = 2;
+  private static final int ROUNDS = 2;
 
   /** It has no transaction, and so can always run DDL and see what is committed. */
   private static final int SPARE_CONNECTION = CONNECTIONS;
@@ -114,8 +119,115 @@ final class Author {
   }
 
   void tell() {
+    createTables(1 + dice.below(2));
+    playEvents(EVENTS);
+    audit();
+  }
+
+  /** Plays rounds in which the same things meet, with random events between them. */
+  void tellWithMoves() {
+    createTables(3);
+    player.play(new Event.AddReader());
+    for (int round = 0; round < ROUNDS; round++) {
+      narrowAndLookBack(branches.get(round));
+      for (int events = 0; events < EVENTS / 15; events++) {
+        trespass();
+        playEvents(1);
+      }
+    }
+    audit();
+  }
+
+  /**
+   * Merges a narrower column, perhaps past a misfit, and another table's loss of a column. Looks at
+   * the time before that, and perhaps reverts. Replicas move and nodes fail at each stage.
+   */
+  private void narrowAndLookBack(String name) {
     var production = new Connection(Connection.PRODUCTION, SPARE_CONNECTION);
-    for (int tables = 1 + dice.below(2); tables > 0; tables--) {
+    var branch = new Connection(name, SPARE_CONNECTION);
+    // A move may wait for an older snapshot, and the story waits for moves.
+    List.copyOf(player.state().open().keySet())
+        .forEach(on -> take(new Control(on, Control.Kind.ROLLBACK)));
+    player.play(remember());
+    take(new Command(Action.Verb.DROP, name));
+    take(new Command(Action.Verb.CREATE, name));
+    List<Table> tables = List.copyOf(tables(production));
+    var narrowed = new ArrayList<Edit.Retype>();
+    for (Table table : tables) {
+      try {
+        if (narrowed.isEmpty() || dice.chance(0.3)) {
+          narrowed.add(edits.narrow(table));
+          take(new Ddl(branch, narrowed.getLast()));
+          if (dice.chance(0.5)) {
+            take(new Query(production, statements.enlarge(table, narrowed.getLast().column())));
+          }
+        } else if (dice.chance(0.7)) {
+          take(new Ddl(branch, edits.dropColumn(table)));
+        }
+      } catch (Unmodelled e) {
+        // It has no column to narrow.
+      }
+      take(new Query(production, statements.write(table)));
+    }
+    player.play(move());
+    strain(new Command(Action.Verb.MERGE, name));
+    for (Edit.Retype edit : narrowed) {
+      tables(production).stream()
+          .filter(table -> table.id() == edit.table())
+          .filter(table -> table.columns().containsKey(edit.column()))
+          .filter(table -> table.columns().get(edit.column()).type() == edit.from())
+          .forEach(table -> take(new Query(production, statements.mend(table, edit.column()))));
+    }
+    strain(new Command(Action.Verb.APPLY, name));
+    for (Table table : tables(production)) {
+      take(new Query(production, statements.write(table)));
+      take(new Query(Reader.connection(0), new Dml.Select(Filter.all(table.id()), false)));
+    }
+    trespass();
+    player.play(
+        new Event.Revisit(0, 1 + dice.below(8), dice.chance(0.5) ? fault(null) : null, move()));
+    if (dice.chance(0.7)) {
+      player.play(move());
+      strain(new Command(Action.Verb.REVERT, name));
+    }
+  }
+
+  /** Takes a step while the reader tries a change, and most often under a fault. */
+  private void strain(Step step) {
+    trespass();
+    player.play(
+        dice.chance(0.7)
+            ? new Event.Race(step, 1 + dice.below(12), fault(null))
+            : new Event.Take(step));
+  }
+
+  private Event.Move move() {
+    return new Event.Move(dice.pick(player.shardNodes()));
+  }
+
+  private void trespass() {
+    Connection on = Reader.connection(1 + dice.below(2));
+    try {
+      Table table = table(on);
+      Step change =
+          switch (dice.below(7)) {
+            case 0 -> new Ddl(on, edits.createTable());
+            case 1 -> new Ddl(on, edits.draw(table));
+            case 2 -> new Copy(on, statements.insert(table, false));
+            case 3 -> new Query(on, new Dml.Select(Filter.all(table.id()), true));
+            case 4 -> new Prepared.Prepare(on, statements.write(table));
+            default -> new Query(on, statements.write(table));
+          };
+      player.play(
+          new Event.Trespass((Action.Sql) change.action(player.state()), 5 << dice.below(6)));
+    } catch (Unmodelled e) {
+      // The last one goes on.
+    }
+  }
+
+  private void createTables(int count) {
+    var production = new Connection(Connection.PRODUCTION, SPARE_CONNECTION);
+    for (int tables = count; tables > 0; tables--) {
       take(new Ddl(production, edits.createTable()));
     }
     for (Table table : tables(production)) {
@@ -126,9 +238,15 @@ final class Author {
           new Query(
               production, withForeignKeys ? statements.fillWhole(table) : statements.fill(table)));
     }
-    for (int played = 0; played < EVENTS; ) {
+  }
+
+  private void playEvents(int count) {
+    for (int played = 0; played < count; ) {
       played += playAnEvent() ? 1 : 0;
     }
+  }
+
+  private void audit() {
     for (String database : player.state().databases()) {
       var auditor = new Connection(database, SPARE_CONNECTION);
       tables(auditor)
@@ -159,8 +277,12 @@ final class Author {
   private Event lookBack() {
     if (dice.chance(0.7)) {
       return new Event.Revisit(
-          dice.below(3), 1 + dice.below(8), dice.chance(faults * 10) ? fault(null) : null);
+          dice.below(3), 1 + dice.below(8), dice.chance(faults * 10) ? fault(null) : null, null);
     }
+    return remember();
+  }
+
+  private Event remember() {
     var on = new Connection(Connection.PRODUCTION, SPARE_CONNECTION);
     return new Event.Remember(
         tables(on).stream()

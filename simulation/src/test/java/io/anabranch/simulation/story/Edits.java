@@ -29,7 +29,7 @@ final class Edits {
                 table ->
                     new Edit.AddColumn(
                         table.id(), column(), dice.chance(0.4) ? anyColumn(table).id() : null))
-            .sometimes(3, table -> new Edit.DropColumn(table.id(), anyColumn(table).id()))
+            .sometimes(3, this::dropColumn)
             .sometimes(
                 1,
                 table -> new Edit.RenameColumn(table.id(), anyColumn(table).id(), "c" + ++lastId))
@@ -62,6 +62,21 @@ final class Edits {
   Edit draw(Table table) {
     past.add(menu.draw(table));
     return past.getLast();
+  }
+
+  /** Production checks such an edit by a scan. */
+  Edit.Retype narrow(Table table) {
+    Column column =
+        dice.pick(
+            table.columns().values().stream()
+                .filter(each -> !table.key().contains(each.id()))
+                .filter(each -> each.type() == Type.INT || each.type() == Type.BIGINT)
+                .toList());
+    return new Edit.Retype(table.id(), column.id(), column.type(), Type.SMALLINT);
+  }
+
+  Edit dropColumn(Table table) {
+    return new Edit.DropColumn(table.id(), anyColumn(table).id());
   }
 
   Edit createTable() {

@@ -105,6 +105,10 @@ final class Operator {
     }
   }
 
+  boolean isMoving() {
+    return !call(Endpoint.MOVES, "").moves().isEmpty();
+  }
+
   List<Long> productionsPositions() {
     return client.positions();
   }

@@ -2,6 +2,7 @@ package io.anabranch.simulation.story;
 
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.model.row.Sharding;
+import io.anabranch.net.NodeKind;
 import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
 import io.anabranch.simulation.cluster.Client;
@@ -37,6 +38,7 @@ final class Player {
   private static final Duration UNTIL_A_MOMENT = Duration.ofSeconds(8);
 
   private static final Duration LONGEST_STEP = Duration.ofSeconds(90);
+  private static final Duration MOVE_POLL = Duration.ofMillis(500);
 
   /** The events that took place, a line for each answer, and what went wrong. */
   record Performance(List<Event> events, List<String> lines, Optional<Throwable> failure) {}
@@ -51,15 +53,19 @@ final class Player {
   private final Sessions sessions;
   private final Operator operator;
   private final Saboteur saboteur;
+  private final Client client;
+  private final Reader reader;
   private BiConsumer<Machine, String> atFailpoint = (_, _) -> {};
   private boolean writeWaits;
+  private CompletableFuture<Boolean> moved = CompletableFuture.completedFuture(true);
 
   private Player(World world, Cluster cluster, SimulatedProcess director, Performance record) {
     this.world = world;
     this.cluster = cluster;
     this.director = director;
     this.record = record;
-    var client = new Client(world, cluster, director);
+    client = new Client(world, cluster, director);
+    reader = new Reader(world, cluster, client, director);
     sessions = new Sessions(cluster, client, director);
     operator = new Operator(world, client);
     saboteur = new Saboteur(world, cluster);
@@ -79,10 +85,13 @@ final class Player {
     atFailpoint.accept(machine, failpoint);
   }
 
-  static Performance perform(World world, Consumer<Player> story) {
+  static Performance perform(World world, boolean moves, Consumer<Player> story) {
     var record = new Performance(new ArrayList<>(), new ArrayList<>(), Optional.empty());
+    var retention = new LogRetention(1 << 30, Duration.ofDays(1));
     try (var cluster =
-        Cluster.sometimesShedding(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        moves
+            ? Cluster.moving(world, retention, 3, Duration.ofMinutes(10))
+            : Cluster.sometimesShedding(world, retention)) {
       // A merge can be reverted for longer, so the model needs no clock.
       world.run(
           Duration.ofMinutes(25),
@@ -101,6 +110,10 @@ final class Player {
     return cluster.machines().stream().map(machine -> machine.id.name()).toList();
   }
 
+  List<String> shardNodes() {
+    return cluster.shardNodes().stream().map(machine -> machine.id.name()).toList();
+  }
+
   /** Returns whether the event took place. One that the model cannot judge is left out. */
   boolean play(Event event) {
     record.events.add(event);
@@ -113,6 +126,19 @@ final class Player {
           case Event.Wait wait -> waitThrough(wait);
           case Event.Remember remember -> remember(remember);
           case Event.Revisit revisit -> revisit(revisit);
+          case Event.Move move -> {
+            move(move);
+            yield true;
+          }
+          case Event.AddReader _ -> {
+            reader.add();
+            yield true;
+          }
+          case Event.Trespass trespass -> {
+            note("meanwhile, every " + trespass.gapMillis() + " ms: " + trespass.change());
+            reader.start(trespass);
+            yield true;
+          }
           case Event.Sleep sleep -> {
             note("wait " + sleep.millis() + " ms");
             director.sleep(Duration.ofMillis(sleep.millis()));
@@ -130,10 +156,30 @@ final class Player {
     return played;
   }
 
+  /** A move hands the lead over, so it disturbs as that does. The plan may touch either cluster. */
+  private void move(Event.Move move) {
+    director.await(moved);
+    note("drain " + move.node());
+    client.drain(cluster.machines().get(nodes().indexOf(move.node())));
+    moved =
+        director.spawn(
+            "mover",
+            () -> {
+              do {
+                saboteur.disturb(NodeKind.PRODUCTION_SHARD, MOVE_POLL);
+                saboteur.disturb(NodeKind.BRANCH_SHARD, MOVE_POLL);
+                director.sleep(MOVE_POLL);
+              } while (operator.isMoving());
+              return true;
+            });
+    director.sleep(Duration.ofMillis(1));
+  }
+
   private boolean remember(Event.Remember remember) {
     if (!judge.isSure()) {
       return false;
     }
+    director.await(moved);
     director.sleep(saboteur.untilCalm().plus(UNTIL_A_MOMENT));
     pasts.addFirst(
         Past.of(Instant.ofEpochMilli(director.epochMillis()), state(), remember.audit()));
@@ -154,6 +200,10 @@ final class Player {
             : race(new Event.Race(past.creation(), revisit.cue(), revisit.fault()), plan.actions());
     conclude(plan, answers);
     world.count("past " + answers.getFirst());
+    if (revisit.move() != null) {
+      move(revisit.move());
+      director.await(moved);
+    }
     // A branch that was refused is dropped in the background.
     director.sleep(saboteur.untilCalm().plusSeconds(1));
     if (answers.contains(Answer.Plain.DONE)) {
@@ -281,6 +331,9 @@ final class Player {
           case Action.CreateAt create -> operator.create(create);
         };
     note(action + "  => " + reply);
+    if (reply.toString().contains("cannot show table")) {
+      world.count("missing table");
+    }
     if (action instanceof Action.Command command) {
       world.count(command.verb() + " " + reply.answer());
       if (command.verb() == Action.Verb.DROP && reply.answer() == Answer.Plain.DONE) {

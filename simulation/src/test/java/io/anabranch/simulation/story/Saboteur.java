@@ -34,7 +34,7 @@ final class Saboteur {
       return;
     }
     world.count("fault");
-    disturbedUntil.merge(victim.kind, world.nanos() + length.plus(AFTERMATH).toNanos(), Math::max);
+    disturb(victim.kind, length);
     switch (fault.kind()) {
       case CRASH -> victim.process().crash();
       case CRASH_ALL ->
@@ -52,6 +52,10 @@ final class Saboteur {
         }
       }
     }
+  }
+
+  void disturb(NodeKind kind, Duration length) {
+    disturbedUntil.merge(kind, world.nanos() + length.plus(AFTERMATH).toNanos(), Math::max);
   }
 
   Duration untilCalm() {

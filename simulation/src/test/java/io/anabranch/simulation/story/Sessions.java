@@ -60,7 +60,7 @@ final class Sessions {
   Reply send(Action.Sql action) {
     Session session = open.get(action.connection());
     if (session == null) {
-      session = new Session(awaitGateway(action.connection()), action.connection().database());
+      session = new Session(awaitGateway(action.connection()), action.connection());
       open.put(action.connection(), session);
     }
     Reply reply = session.send(action);
@@ -85,20 +85,23 @@ final class Sessions {
 
   private final class Session {
     private final Cluster.Gateway gateway;
-    private final String database;
+    private final Connection connection;
     private SqlConnection connected;
     private List<String> parameters = List.of();
     private List<String> preparedColumns = List.of();
     private List<String> cursorColumns = List.of();
 
-    Session(Cluster.Gateway gateway, String database) {
+    Session(Cluster.Gateway gateway, Connection connection) {
       this.gateway = gateway;
-      this.database = database;
+      this.connection = connection;
     }
 
     SqlConnection sql() {
       if (connected == null) {
-        connected = gateway.connect(database);
+        connected =
+            Reader.owns(connection)
+                ? Reader.logIn(gateway)
+                : gateway.connect(connection.database());
         connected.run(SET_TIMEOUT);
       }
       return connected;

@@ -14,16 +14,18 @@ import java.util.stream.Stream;
 /** Shortens a story that fails, by leaving out ever smaller parts for as long as it still does. */
 final class Shrinker {
   private final World world;
+  private final boolean moves;
   private int triesLeft = Integer.getInteger("shrink", 100);
   private Player.Performance shortest;
 
-  private Shrinker(World world, Player.Performance failed) {
+  private Shrinker(World world, boolean moves, Player.Performance failed) {
+    this.moves = moves;
     this.world = world;
     shortest = failed;
   }
 
-  static Player.Performance shrink(World world, Player.Performance failed) {
-    var shrinker = new Shrinker(world, failed);
+  static Player.Performance shrink(World world, boolean moves, Player.Performance failed) {
+    var shrinker = new Shrinker(world, moves, failed);
     shrinker.shrink();
     return shrinker.shortest;
   }
@@ -46,12 +48,15 @@ final class Shrinker {
     }
   }
 
-  /** The last event shows the failure, and stays. */
+  /** The last event shows the failure, and stays. So does the reader, whom later events need. */
   private void attemptWithout(IntPredicate leftOut) {
     List<Event> events = shortest.events();
     attempt(
         IntStream.range(0, events.size())
-            .filter(i -> i == events.size() - 1 || !leftOut.test(i))
+            .filter(i ->
+                i == events.size() - 1
+                    || events.get(i) instanceof Event.AddReader
+                    || !leftOut.test(i))
             .mapToObj(events::get)
             .toList());
   }
@@ -59,7 +64,7 @@ final class Shrinker {
   private void attempt(List<Event> events) {
     if (!events.equals(shortest.events()) && triesLeft-- > 0) {
       Player.Performance again =
-          Player.perform(world.anew(), player -> events.forEach(player::play));
+          Player.perform(world.anew(), moves, player -> events.forEach(player::play));
       if (again.failure().isPresent() && !Collections.disjoint(ending(again), ending(shortest))) {
         shortest = again;
       }
@@ -75,8 +80,15 @@ final class Shrinker {
   /** Leaves out the faults, and takes racing steps one after the other. */
   private static Stream<Event> calmly(Event event) {
     return switch (event) {
-      case Event.Take _, Event.Wait _, Event.Remember _ -> Stream.of(event);
-      case Event.Revisit revisit -> Stream.of(new Event.Revisit(revisit.timesBack(), 0, null));
+      case Event.Take _,
+          Event.Wait _,
+          Event.Remember _,
+          Event.Move _,
+          Event.AddReader _,
+          Event.Trespass _ ->
+          Stream.of(event);
+      case Event.Revisit revisit ->
+          Stream.of(new Event.Revisit(revisit.timesBack(), 0, null, revisit.move()));
       case Event.Race race ->
           Stream.concat(Stream.of(new Event.Take(race.step())), calmly(race.rival()));
       case Event.Fault _, Event.Sleep _ -> Stream.empty();

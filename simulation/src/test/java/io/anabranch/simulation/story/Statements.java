@@ -45,6 +45,17 @@ final class Statements {
     return writes.draw(table);
   }
 
+  /** Gives some rows a value that no smallint holds. */
+  Dml enlarge(Table table, int column) {
+    var some = new Filter(table.id(), Map.of(table.key().getFirst(), small()), Filter.Form.EQUAL);
+    return new Dml.Update(some, column, LARGE, false);
+  }
+
+  Dml mend(Table table, int column) {
+    var large = new Filter(table.id(), Map.of(column, LARGE), Filter.Form.EQUAL);
+    return new Dml.Update(large, column, small(), false);
+  }
+
   Dml.Select select(Table table) {
     return new Dml.Select(filter(table, 0.5), dice.chance(0.2));
   }

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 /** Random work, on production and on branches, gets only answers that the manual allows. */
 class StorySimulationTest {
   private static final int SEEDS_PER_CORE = 4;
+  private static final int MOVING_SEEDS = 6;
 
   @Test
   void everyAnswerIsOneThatTheManualAllows() {
@@ -41,6 +42,30 @@ class StorySimulationTest {
         "past across a loss");
   }
 
+  @Test
+  void narrowingsThePastAndAReaderHoldWhileReplicasMove() {
+    Seeds.runInForks(
+        MOVING_SEEDS,
+        Moving.class,
+        "move",
+        "fault",
+        "MERGE merged",
+        "MERGE blocked",
+        "REVERT DONE",
+        "missing table",
+        "reader refused");
+  }
+
+  private static final class Moving implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      tell(
+          world,
+          true,
+          player -> new Author(new Dice(world.seed()), player, false, false).tellWithMoves());
+    }
+  }
+
   private static final class LookingBack implements Consumer<World> {
     @Override
     public void accept(World world) {
@@ -63,13 +88,16 @@ class StorySimulationTest {
   }
 
   private static void tell(World world, boolean withForeignKeys, boolean looksBack) {
-    Player.Performance first =
-        Player.perform(
-            world,
-            player ->
-                new Author(new Dice(world.seed()), player, withForeignKeys, looksBack).tell());
+    tell(
+        world,
+        false,
+        player -> new Author(new Dice(world.seed()), player, withForeignKeys, looksBack).tell());
+  }
+
+  private static void tell(World world, boolean moves, Consumer<Player> story) {
+    Player.Performance first = Player.perform(world, moves, story);
     if (first.failure().isPresent()) {
-      Player.Performance shortest = Shrinker.shrink(world, first);
+      Player.Performance shortest = Shrinker.shrink(world, moves, first);
       Throwable failure = shortest.failure().orElseThrow();
       throw new AssertionError(
           ("\n" + String.join("\n", shortest.lines())).indent(2) + failure.getMessage(), failure);
