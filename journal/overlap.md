@@ -47,6 +47,9 @@ Its gateways do not answer the check of statements, so `OverlapTest` covers that
 On a cluster of two shards and three replicas, five old and three new psycopg clients ran 20,175 prepared statements, transactions and `COPY`s across two swaps, a revert, a lapse and a finish. Two shard leaders, the catalog's leader and the gateway were killed.
 All 6,209 rows were what the clients had been told, and no statement failed for a name. A restore of that run brought back both overlaps.
 
+[Two versions of a Django application](../regressions/merges/two-versions-of-a-django-application-overlap.py) run side by side across a renamed table and field, a fill and a failover, and may get no error.
+That script first renamed the model, and the request was refused: `RenameModel` also updates its content type, which is a column rewritten from itself. The refusal stays, since old code would not find its content type, and would create a second one.
+
 ## Left undone
 
 - A merge that live statements have blocked must be cancelled to gain an overlap, and builds again. The overlap is in the plan that the shards hold.

@@ -46,8 +46,17 @@ class Shop:
     def migrate(self, name):
         return self._migrate(self._cluster.must("url", name, "--migration")["url"])
 
+    def start(self, program, *arguments):
+        """Starts Python code with production's settings. Its input ends when the script does."""
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        env = self._environment(self._cluster.url())
+        return subprocess.Popen([sys.executable, "-Bc", program, *arguments], env=env, text=True, **pipes)
+
+    def _environment(self, url):
+        return {**os.environ, "DATABASE_URL": url, "DJANGO_SETTINGS_MODULE": "settings", "PYTHONPATH": self._folder}
+
     def _migrate(self, url):
-        env = {**os.environ, "DATABASE_URL": url, "DJANGO_SETTINGS_MODULE": "settings", "PYTHONPATH": self._folder}
+        env = self._environment(url)
         done = subprocess.run([sys.executable, "-Bm", "django", "migrate"], env=env, capture_output=True, text=True)
         return [line for line in done.stderr.splitlines() if "Error: " in line][-1] if done.returncode else "ok"
 
