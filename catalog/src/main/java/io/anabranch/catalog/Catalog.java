@@ -210,6 +210,10 @@ public final class Catalog implements AutoCloseable {
         Set.of(NodeKind.BRANCH_GATEWAY),
         (office, _, request) -> office.ddl().ground(request));
     catalog.serve(
+        SeedRowRequests.ReadMasked.class,
+        Set.of(NodeKind.BRANCH_GATEWAY),
+        (office, _, request) -> office.ddl().masked(request));
+    catalog.serve(
         SqlUsers.ReadVersion.class,
         GATEWAYS,
         (office, _, _) -> office.term().state().usersVersion());

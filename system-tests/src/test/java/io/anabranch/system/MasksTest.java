@@ -182,6 +182,58 @@ class MasksTest {
   }
 
   @Test
+  void aMigrationIsToldNoMaskedValueAndStillMergesItsSeedRows() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE guests (id int PRIMARY KEY, mail text, visits int)",
+        "INSERT INTO guests VALUES (1, 'real@shop.test', 7)",
+        "CREATE TABLE hosts (id int PRIMARY KEY, mail text)",
+        "CREATE VIEW mails AS SELECT mail FROM guests");
+    cluster.ok("mask", "set", "guests.mail", "--as", "email");
+    cluster.ok("mask", "set", "hosts.mail", "--as", "email");
+    asDeveloper("branch create copying");
+    cluster.ok("branch", "create", "plain", "--unmasked");
+    try (Connection session = connect("copying")) {
+      read(session, "PREPARE earlier AS SELECT mail FROM guests");
+      assertThat(read(session, "EXECUTE earlier").getFirst()).endsWith("@example.com");
+      read(session, "SET anabranch.migration = on");
+      read(session, "ALTER TABLE guests ADD loud text");
+      read(session, "UPDATE guests SET loud = upper(mail)");
+      read(session, "ALTER TABLE guests ADD size int GENERATED ALWAYS AS (length(loud)) STORED");
+      for (String query :
+          List.of(
+              "EXECUTE earlier",
+              "SELECT * FROM guests",
+              "SELECT * FROM mails",
+              "SELECT loud FROM guests WHERE id = 1",
+              "SELECT size FROM guests",
+              "SELECT max(mail) FROM guests",
+              "SELECT string_agg(mail, ',' ORDER BY id) FROM guests",
+              "SELECT DISTINCT left(mail, 3) FROM guests",
+              "SELECT (SELECT mail FROM guests g WHERE g.id = n) FROM generate_series(1, 2) n",
+              "SELECT a.mail FROM guests a JOIN guests b USING (visits) LIMIT 1 FOR UPDATE",
+              "DECLARE held CURSOR WITH HOLD FOR SELECT mail FROM guests")) {
+        assertThatThrownBy(() -> read(session, query), query)
+            .hasMessageContaining("reading the masked column")
+            .isInstanceOfSatisfying(
+                SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
+      }
+      assertThat(read(session, "SELECT visits FROM guests")).containsExactly("7");
+      assertThat(read(session, "SELECT 1 FROM hosts WHERE mail = 'new@shop.test'")).isEmpty();
+      assertThat(read(session, "INSERT INTO hosts VALUES (1, 'new@shop.test') RETURNING mail"))
+          .containsExactly("new@shop.test");
+    }
+    try (Connection session = cluster.connect("plain")) {
+      read(session, "SET anabranch.migration = on");
+      assertThat(read(session, "SELECT mail FROM guests")).containsExactly("real@shop.test");
+    }
+    cluster.merge("copying");
+    assertThat(cluster.query(PRODUCTION, "SELECT loud FROM guests UNION SELECT mail FROM hosts"))
+        .containsExactlyInAnyOrder("REAL@SHOP.TEST", "new@shop.test");
+    List.of("copying", "plain").forEach(branch -> cluster.ok("branch", "drop", branch));
+  }
+
+  @Test
   void aColumnThatAMergeHasMaskedWasStillShownBefore() throws SQLException {
     cluster.execute(
         PRODUCTION,

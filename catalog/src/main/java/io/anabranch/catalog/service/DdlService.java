@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Takes schema changes from gateways. */
@@ -84,11 +85,26 @@ public final class DdlService {
   }
 
   public SeedRowRequests.Ground ground(SeedRowRequests.ReadGround request) {
-    term.confirm();
-    // A client may have seen a swap on the shards that the catalog has yet to record.
-    CatalogState state =
-        term.awaitUntil(now -> now.attempting(request.branch()).isEmpty(), Duration.ofSeconds(2));
+    CatalogState state = settled(request.branch());
     return BranchSeeds.of(state, branch(state, request.branch())).ground();
+  }
+
+  public SeedRowRequests.Masked masked(SeedRowRequests.ReadMasked request) {
+    CatalogState state = settled(request.branch());
+    Branch branch = branch(state, request.branch());
+    Branch.Definition definition = branch.definition();
+    return new SeedRowRequests.Masked(
+        state.isMasked(branch.id())
+            ? state
+                .masks()
+                .hiddenAfter(state.production().at(definition.baseVersion()), definition.edits())
+            : Set.of());
+  }
+
+  /** A client may have seen a swap on the shards that the catalog has yet to record. */
+  private CatalogState settled(DatabaseId branch) {
+    term.confirm();
+    return term.awaitUntil(now -> now.attempting(branch).isEmpty(), Duration.ofSeconds(2));
   }
 
   public boolean pauseBriefly(Peer gateway, PauseBriefly request) {

@@ -3,6 +3,7 @@ package io.anabranch.catalog.state;
 import io.anabranch.catalog.state.MaskPolicy.Mask;
 import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.Masking;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
@@ -86,6 +87,23 @@ public record Masks(@Nullable MaskPolicy policy, Set<String> histories) {
 
   public List<Column> hiddenIn(Table table) {
     return table.columns().stream().filter(column -> hides(table, column)).toList();
+  }
+
+  /** Returns the hidden columns of a branch's base, and those that its edits compute from them. */
+  public Set<ColumnId> hiddenAfter(Schema base, SchemaChange edits) {
+    Set<ColumnId> ids = new HashSet<>();
+    base.tables().forEach(table -> hiddenIn(table).forEach(column -> ids.add(column.id())));
+    for (TableChange table : edits.tables()) {
+      if (table instanceof TableChange.Altered(Table before, _, RowMapping rows)) {
+        rows.valuesById()
+            .forEach((id, value) -> {
+              if (hiddenAmong(before, Exprs.columns(value).stream()).findAny().isPresent()) {
+                ids.add(id);
+              }
+            });
+      }
+    }
+    return ids;
   }
 
   /** Returns those of the hidden columns that no open branch shows clear, or has copies of. */

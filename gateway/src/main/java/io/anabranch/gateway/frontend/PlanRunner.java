@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.AbsentTable;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -9,12 +10,14 @@ import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.IndexWait;
+import io.anabranch.gateway.session.Migration;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.net.tcp.Guest;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.query.access.AccessPath;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.RowOrder;
@@ -168,6 +171,12 @@ final class PlanRunner {
       CopyOut.requireFits(copy.options(), Objects.requireNonNull(columns));
     }
     portal.statement.reshaper.requireSameAliases(plan);
+    if (Migration.isOn(session) && !(statement.statement() instanceof SessionStatement.Explain)) {
+      Migration.refuseMasked(
+          Lists.transform(plan.tables().paths(), AccessPath::table),
+          plan.tables().fetched(),
+          session);
+    }
     BiFunction<RowSource, Execution, RowSource> reshaping =
         reshaped
             ? portal.statement.reshaper.reshaping(plan, Objects.requireNonNull(columns), session)

@@ -1,6 +1,7 @@
 package io.anabranch.gateway.plan;
 
 import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.access.AccessPath;
@@ -54,6 +55,7 @@ public record Planned(
    * @param isOneScan whether its rows are those that one request to the shards gives
    * @param skipsChangedRows whether its cursor leaves out the rows that its transaction changes
    * @param paths how it finds all those rows
+   * @param fetched the columns from which its queries take values, and do not only choose rows
    */
   public record Tables(
       Set<TableId> read,
@@ -61,7 +63,8 @@ public record Planned(
       Set<TableId> written,
       boolean isOneScan,
       boolean skipsChangedRows,
-      List<AccessPath> paths) {}
+      List<AccessPath> paths,
+      Set<ColumnId> fetched) {}
 
   /** Runs the statement. */
   public interface Command {

@@ -11,6 +11,7 @@ import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Volatility;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.sql.Operation;
@@ -51,6 +52,7 @@ final class ShardWork implements Shards {
 
   private final Set<TableId> locked = new HashSet<>();
   private final Set<TableId> written = new HashSet<>();
+  private final Set<ColumnId> fetched = new HashSet<>();
   private final List<Consumer<Execution>> readsAhead = new ArrayList<>();
 
   /** The reads that could be made before they are needed. Most statements never ask for them. */
@@ -69,6 +71,7 @@ final class ShardWork implements Shards {
   @Override
   public Step select(Select select) {
     var plan = new TableSelect(schema, select);
+    noteFetched(select.values());
     isOneScan |= select.outermost();
     if (select.locking().isEmpty() || plan.locksInTurn()) {
       plainReads.add(plan.access());
@@ -150,13 +153,15 @@ final class ShardWork implements Shards {
                 step.query(
                     execution, access.route(execution, step.arguments(execution)), RowOrder.NONE),
             List.of());
-    return linkable(
-        alone,
-        path,
+    List<Expr> values =
         Node.concat(
-            keys, aggregates.stream().map(Aggregate::argument).filter(Objects::nonNull).toList()),
-        List.of(),
-        () -> new LinkedReads.Read(step, Paging.NONE));
+            keys, aggregates.stream().map(Aggregate::argument).filter(Objects::nonNull).toList());
+    noteFetched(values);
+    return linkable(alone, path, values, List.of(), () -> new LinkedReads.Read(step, Paging.NONE));
+  }
+
+  private void noteFetched(List<Expr> values) {
+    values.forEach(value -> fetched.addAll(Exprs.columns(value)));
   }
 
   @Override
@@ -199,7 +204,8 @@ final class ShardWork implements Shards {
         Stream.concat(plainReads.stream(), lockingReads.stream())
             .distinct()
             .map(Access::path)
-            .toList());
+            .toList(),
+        Set.copyOf(fetched));
   }
 
   /**

@@ -3,6 +3,9 @@ package io.anabranch.gateway.session;
 import com.google.common.base.Splitter;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TablePurpose;
@@ -16,7 +19,9 @@ import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Write;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Decides what a write does in a session that runs migrations on a branch. */
 public final class Migration {
@@ -76,6 +81,35 @@ public final class Migration {
           "A merge does not carry what setval did on the branch.",
           UpdateRules.ON_PRODUCTION
               + " For a sequence that CREATE SEQUENCE made, ALTER SEQUENCE ... RESTART WITH is merged.");
+    }
+  }
+
+  /**
+   * Refuses to fetch a masked column. Whatever a migration is told may come back in a seed row or a
+   * constant, on any of its connections, and nothing then shows where it came from.
+   */
+  public static void refuseMasked(List<Table> tables, Set<ColumnId> fetched, Session session) {
+    if (!VersionGate.allows(7)
+        || fetched.isEmpty()
+        || tables.stream().allMatch(table -> TablePurpose.of(table) != TablePurpose.DATA)) {
+      return;
+    }
+    Set<ColumnId> masked =
+        session
+            .services()
+            .schemaChanges()
+            .ask(new SeedRowRequests.ReadMasked(session.databaseId()), false)
+            .columns();
+    for (Table table : tables) {
+      for (Column column : table.columns()) {
+        if (fetched.contains(column.id()) && masked.contains(column.id())) {
+          throw SeedRowRequests.refusal(
+              "reading the masked column \"%s\" of \"%s\"".formatted(column.name(), table.name()),
+              "The migration could write what it read, and production would get masked values.",
+              "Leave the column out, compute with it in one UPDATE, or migrate an --unmasked branch."
+                  + " To look at it, use the branch's ordinary URL.");
+        }
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.anabranch.protocol.control;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
@@ -35,6 +36,12 @@ public final class SeedRowRequests {
    */
   public record Ground(
       long version, Set<TableId> altered, Map<Long, Taken> ownCounters, int rows) {}
+
+  /** Asks which columns a branch shows masked, or computes from masked ones. */
+  public record ReadMasked(DatabaseId branch) implements Request<Masked> {}
+
+  /** The answer to {@link ReadMasked}. */
+  public record Masked(Set<ColumnId> columns) {}
 
   /** The highest value that was taken, if any. */
   public record Taken(@Nullable Long highest) {}
