@@ -3,7 +3,7 @@
 Trigger: one merge makes an integer column a smallint and then a bigint. Production then writes 100000 there.
 Right: the merge can be reverted. With `control` it only widens.
 
-Status: open, unchecked
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

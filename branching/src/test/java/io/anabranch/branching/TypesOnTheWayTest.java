@@ -3,6 +3,7 @@ package io.anabranch.branching;
 import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,6 +68,42 @@ class TypesOnTheWayTest {
       assertThat(pair.misfits(older)).isEmpty();
       assertThat(pair.verify(older).differences()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "code, integer",
+    "code, bigint",
+    "code, numeric",
+    "code, text",
+    "id, integer",
+    "id, bigint"
+  })
+  void norDoesSuchAValueBlockTheRevert(String column, String last) {
+    pair.put(branch, "1,1,11,own", "2,1,5,own");
+    DatabaseId copied = pair.branch();
+    assertThat(pair.ddl(copied, "ALTER TABLE t ALTER v TYPE text USING upper(v)")).isEmpty();
+    SchemaChange revert =
+        pair.mergeKept(
+            "ALTER TABLE t ALTER %1$s TYPE smallint; ALTER TABLE t ALTER %1$s TYPE %2$s"
+                .formatted(column, last));
+    pair.put(PRODUCTION, "1,100000,100000,p");
+    pair.alterProduction(revert);
+    pair.put(PRODUCTION, "1,200000,200000,p");
+
+    assertThat(pair.rows(PRODUCTION)).hasSize(5).contains("1,100000,100000,p");
+    assertShows(
+        "1,1,11,own", "2,1,5,own", "1,2,20,p", "1,3,30,p", "1,100000,100000,p", "1,200000,200000,p");
+    pair.await(copied);
+    assertThat(pair.rows(copied)).hasSize(5).contains("1,100000,100000,P", "1,200000,200000,P");
+    assertThat(pair.verify(copied).differences()).isEmpty();
+  }
+
+  @Test
+  void theEndOfADayInAnArrayComesBackFromAnInterval() {
+    pair.alterProduction("ALTER TABLE t ALTER v TYPE time[] USING '{24:00}'");
+    pair.alterProduction(pair.mergeKept("ALTER TABLE t ALTER v TYPE interval[]"));
+    assertThat(pair.rows(PRODUCTION)).hasSize(3).allMatch(row -> row.endsWith(",{24:00:00}"));
   }
 
   @Test

@@ -43,7 +43,11 @@ public final class Detours {
    * smallint to bigint. The result agrees on every value that those hold.
    */
   public static RowMapping straight(RowMapping back) {
-    return back.map(value -> Exprs.rewrite(value, Detours::pastNarrowerInteger));
+    return back.map(Detours::straight);
+  }
+
+  static Expr straight(Expr back) {
+    return Exprs.rewrite(back, Detours::pastNarrowerInteger);
   }
 
   private static Expr pastNarrowerInteger(Expr node) {

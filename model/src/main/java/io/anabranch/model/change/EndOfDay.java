@@ -34,7 +34,7 @@ public final class EndOfDay {
         back.rows().map(value -> Exprs.rewrite(value, EndOfDay::kept)), back.lost());
   }
 
-  private static Expr kept(Expr node) {
+  static Expr kept(Expr node) {
     return node instanceof Expr.ExactCast cast
             && areTimeAndInterval(cast.type(), cast.operand().type())
         ? cast.revised()

@@ -1,5 +1,6 @@
 package io.anabranch.model.change;
 
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -143,7 +144,19 @@ record KeptTable(TableChange.Altered merged, Table stored) {
         .filter(next -> (next.generated() != null) == wasGenerated)
         .map(_ -> merged.rows().valuesById().get(column))
         .flatMap(value -> Conversions.undo(value, column))
+        .map(KeptTable::straight)
         .map(KeptTable::exact);
+  }
+
+  /**
+   * Skips the narrower integers at which the merge only stopped. A cast stays even if the merge
+   * ended at the old type, since a revert that changed nothing would not be paired with its merge.
+   */
+  private static Expr straight(Expr back) {
+    Expr direct = Detours.straight(back);
+    return direct instanceof Expr.ColumnRef && !direct.equals(back)
+        ? new Expr.ExactCast(direct.type(), direct, null)
+        : direct;
   }
 
   /** An exact cast to a narrower integer is known to keep the stored bytes, so it needs no copy. */
@@ -168,7 +181,8 @@ record KeptTable(TableChange.Altered merged, Table stored) {
       return new Expr.Case(
           cast.type(), List.of(new Expr.When(isEnd, end.apply(cast.type()))), back);
     }
-    return back;
+    // An array needs the revised cast. Only the catalog's leader plans a revert.
+    return VersionGate.allows(7) ? EndOfDay.kept(back) : back;
   }
 
   /** Returns the old columns that the merge dropped or rewrote. */
