@@ -9,6 +9,7 @@ import com.google.common.collect.ObjectArrays;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Problem;
+import io.anabranch.cli.backfill.Backfill;
 import io.anabranch.system.edits.Control;
 import io.anabranch.testkit.cluster.CommandLine;
 import io.anabranch.testkit.cluster.Outcome;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -88,6 +90,22 @@ class BackfillTest {
     assertThat(counts("filled")).containsExactly("0|1000", "40|1000");
     assertThat(cluster.ok("audit").get("entries"))
         .anyMatch(entry -> entry.get("detail").asText().equals(fill));
+  }
+
+  @Test
+  void itsProgressCarriesOnFromWhatAllShardsHadPassed() throws Exception {
+    create("counted");
+    ApiClient api = Control.client(cluster);
+    String add = "UPDATE counted SET n = n + 1";
+    changedBy(add);
+    cluster.execute(
+        PRODUCTION,
+        "UPDATE anabranch.anabranch_backfills SET finished = false WHERE part <= 0 AND statement LIKE 'UPDATE counted%'");
+    List<Long> reported = new CopyOnWriteArrayList<>();
+    new Backfill(api.planBackfill(add), () -> cluster.connect(PRODUCTION))
+        .run(false, reported::add);
+
+    assertThat(reported).isNotEmpty().allMatch(rows -> rows >= 3000);
   }
 
   @Test

@@ -86,26 +86,27 @@ public final class Backfill {
                 .formatted(MOST_PASSES, pass.rowsChanged()));
       }
       try {
-        runParts(pass.keys(), progress);
+        runParts(pass, progress);
       } catch (PartRunner.NewKey _) {
         // The next review sees it too, and decides.
       }
     }
   }
 
-  private void runParts(KeyWatch keys, LongConsumer progress)
+  private void runParts(Pass pass, LongConsumer progress)
       throws SQLException, InterruptedException {
-    Map<BackfillPlan.Part, Long> passed = new ConcurrentHashMap<>();
+    Map<Integer, Long> passed = new ConcurrentHashMap<>();
+    pass.parts().forEach(row -> passed.put(row.part(), row.position().passed()));
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       var parts = new ExecutorCompletionService<Position>(threads);
       for (BackfillPlan.Part part : plan.parts()) {
         var _ =
             parts.submit(() ->
-                new PartRunner(plan, part, keys)
+                new PartRunner(plan, part, pass.keys())
                     .run(
                         login,
                         position -> {
-                          passed.put(part, position.passed());
+                          passed.put(part.number(), position.passed());
                           progress.accept(
                               passed.values().stream().mapToLong(Long::longValue).sum());
                         }));

@@ -11,8 +11,14 @@ import java.util.List;
 /**
  * One walk through the table. Its parts' places count only while all that it began under still
  * holds.
+ *
+ * @param parts where it carries on, if it is under way
  */
-record Pass(State state, KeyWatch keys, long rowsChanged) {
+record Pass(State state, KeyWatch keys, long rowsChanged, List<Row> parts) {
+  private Pass(State state, KeyWatch keys, long rowsChanged) {
+    this(state, keys, rowsChanged, List.of());
+  }
+
   enum State {
     BEGUN,
     UNDER_WAY,
@@ -66,6 +72,6 @@ record Pass(State state, KeyWatch keys, long rowsChanged) {
     }
     boolean finished = parts.stream().allMatch(row -> row.position().finished());
     table.save(now, finished);
-    return new Pass(finished ? State.JUST_FINISHED : State.UNDER_WAY, keys, changed);
+    return new Pass(finished ? State.JUST_FINISHED : State.UNDER_WAY, keys, changed, parts);
   }
 }
