@@ -56,6 +56,14 @@ function feedCard(status) {
   return card("Feed", problem, building, copy, rebased, figures(totals), scrolling(table(columns, status.shards)), reset);
 }
 
+function missingCard(tables) {
+  const columns = [
+    ["Table", (missing) => missing.table],
+    ["Reason", (missing) => missing.reason],
+  ];
+  return card("Missing tables", note("warn", "It cannot show these as they were, so it stays locked."), table(columns, tables));
+}
+
 async function readFeed(name) {
   const status = await get("branches", name);
   return { status, misfits: status.misfit_rows > 0 && (await get("branches", name, "misfits")) };
@@ -94,6 +102,7 @@ export async function branchPage(context, name) {
   ];
   return [
     h("div", { class: "row" }, h("h1", {}, name), about),
+    status?.missing && missingCard(status.missing),
     diff && [statementsCard(diff), mergeCard(name, merge, diff, { ...context, locked: status?.locked }), diffCard(diff)],
     feedCard(status),
     misfits && card(`Misfits (${count(misfits.total)})`, misfitTable(misfits.misfits, misfits.total)),

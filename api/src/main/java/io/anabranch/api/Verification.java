@@ -2,6 +2,7 @@ package io.anabranch.api;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A comparison of a branch with production at P.
@@ -9,6 +10,7 @@ import java.util.Map;
  * @param direct false if production's log no longer reaches P on some shard, so that the mirror was
  *     compared with production and the branch with the mirror
  * @param differences the first of them
+ * @param missing the tables that a branch of the past cannot show, which were not compared
  */
 public record Verification(
     boolean finished,
@@ -17,7 +19,8 @@ public record Verification(
     boolean direct,
     long differenceCount,
     List<Difference> differences,
-    List<Shard> shards) {
+    List<Shard> shards,
+    @Nullable List<BranchStatus.Missing> missing) {
   /** How a row of the branch is wrong. */
   public enum Kind {
     MISSING,

@@ -302,7 +302,7 @@ public final class BranchRole implements ShardRole {
   public void requireWritable(DatabaseId id) {
     BranchEntry entry = data().entry(id);
     if (entry != null && entry.isLocked()) {
-      throw BranchRequests.Lock.refusal(entry.name());
+      throw BranchRequests.Lock.refusal(entry.name(), entry.lacksTables());
     }
   }
 

@@ -140,10 +140,16 @@ final class Reports {
         result.direct()
             ? ""
             : "Production's rows cannot be taken back to the branch's position, so the mirror was compared with production, and the branch with the mirror.\n";
+    String missing = result.missing() == null ? "" : missing(result.missing()) + "\n";
     if (result.equal()) {
-      return method + "Equal: " + Words.counted(result.rowsChecked(), "row") + " checked.";
+      return method
+          + missing
+          + (missing.isEmpty() ? "Equal: " : "The other tables are equal: ")
+          + Words.counted(result.rowsChecked(), "row")
+          + " checked.";
     }
     return method
+        + missing
         + Words.count(result.differenceCount())
         + (result.differenceCount() == 1 ? " row differs.\n" : " rows differ.\n")
         + Words.table(

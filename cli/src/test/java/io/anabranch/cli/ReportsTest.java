@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.BranchState;
 import io.anabranch.api.BranchStatus;
+import io.anabranch.api.Verification;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,16 @@ class ReportsTest {
         .endsWith("branch unlock tax");
     assertThat(Reports.state(status(BranchState.NEEDS_REBASE, 0, false)))
         .endsWith("branch rebase tax");
+  }
+
+  @Test
+  void aVerificationNamesTheTablesThatItCouldNotCompare() {
+    var missing = List.of(new BranchStatus.Missing("gone", "it was dropped"));
+    assertThat(
+            Reports.verification(
+                new Verification(true, true, 2, true, 0, List.of(), List.of(), missing)))
+        .isEqualTo(
+            "It cannot show table gone: it was dropped.\nThe other tables are equal: 2 rows checked.");
   }
 
   @Test

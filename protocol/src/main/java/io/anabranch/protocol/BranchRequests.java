@@ -92,12 +92,15 @@ public final class BranchRequests {
    */
   public record Lock(DatabaseId branch, long step, boolean locked) implements Request<Boolean> {
     /** Returns what a statement gets that would change a locked branch. */
-    public static SqlException refusal(String name) {
+    public static SqlException refusal(String name, boolean lacksTables) {
       return new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "branch " + name + " is locked",
           null,
-          "Its owner or an administrator can run: anabranch branch unlock " + name);
+          lacksTables
+              ? "It lacks some tables of its time, so it stays locked. See: anabranch branch status "
+                  + name
+              : "Its owner or an administrator can run: anabranch branch unlock " + name);
     }
   }
 

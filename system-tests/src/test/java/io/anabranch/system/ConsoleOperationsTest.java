@@ -2,7 +2,9 @@ package io.anabranch.system;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,7 +12,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,6 +98,34 @@ class ConsoleOperationsTest {
     browser.see("#alert", "had been reverted meanwhile");
     browser.click("Dismiss");
     cluster.ok("branch", "drop", "held");
+  }
+
+  @Test
+  void aBranchOfThePastNamesTheTableThatItLacks() throws SQLException {
+    cluster.execute(PRODUCTION, "CREATE TABLE gone (id int PRIMARY KEY)");
+    String before =
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .ignoreExceptions()
+            .until(() -> momentWith("gone"), Objects::nonNull);
+    cluster.execute(PRODUCTION, "DROP TABLE gone");
+    cluster.ok("branch", "create", "partial", "--at", before);
+    browser.click("Branches");
+    browser.click("partial");
+    browser.see("#page", "Missing tables");
+    browser.see("#page", "gone");
+    cluster.ok("branch", "drop", "partial");
+  }
+
+  /** Returns the latest kept moment, and throws if that does not have the table yet. */
+  private static String momentWith(String table) throws SQLException {
+    JsonNode status = cluster.ok("branch", "create", "probe", "--at", Instant.now().toString());
+    try {
+      cluster.query("probe", "SELECT * FROM " + table);
+      return status.get("at").asText();
+    } finally {
+      cluster.ok("branch", "drop", "probe");
+    }
   }
 
   @Test

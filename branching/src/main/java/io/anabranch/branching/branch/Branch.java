@@ -163,6 +163,11 @@ public record Branch(
         : new OverlaidReader(this, table, rows, store);
   }
 
+  /** Returns whether it is a branch of the past that cannot show all tables of its time. */
+  public boolean lacksTables() {
+    return hold != null && !hold.missing().isEmpty();
+  }
+
   /**
    * Returns whether it is fed across a merge that only earlier {@link Rules} followed. One whose
    * switch may be armed does not count, since that must stay able to swap.

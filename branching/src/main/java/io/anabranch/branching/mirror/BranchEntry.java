@@ -52,6 +52,10 @@ public record BranchEntry(
     return Boolean.TRUE.equals(locked);
   }
 
+  public boolean lacksTables() {
+    return branch != null && branch.lacksTables();
+  }
+
   BranchEntry withLock(long nextStep, boolean isLocked) {
     return new BranchEntry(id, name, nextStep, order, branch, closed, isLocked ? true : null);
   }

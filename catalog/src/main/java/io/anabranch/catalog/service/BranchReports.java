@@ -256,13 +256,17 @@ final class BranchReports {
             : new BranchStatus.Rebased(rebased.time().toString(), rebased.tables()),
         branch.isLocked(),
         branch.past() == null ? null : branch.past().toString(),
-        branch.missing() == null
-            ? null
-            : new TreeMap<>(branch.missing())
-                .entrySet().stream()
-                    .map(table -> new BranchStatus.Missing(table.getKey(), table.getValue()))
-                    .toList(),
+        missing(branch),
         Forecast.tablesToCome(reports.stream().map(ShardReport::mirror).toList()).orElse(null));
+  }
+
+  private static @Nullable List<BranchStatus.Missing> missing(Branch branch) {
+    return branch.missing() == null
+        ? null
+        : new TreeMap<>(branch.missing())
+            .entrySet().stream()
+                .map(table -> new BranchStatus.Missing(table.getKey(), table.getValue()))
+                .toList();
   }
 
   /** Gives each shard's count. A report on all branches leaves out the longer searches. */
@@ -407,7 +411,8 @@ final class BranchReports {
         parts.stream().allMatch(BranchRequests.Verification::direct),
         differing,
         differences,
-        shards);
+        shards,
+        missing(branch));
   }
 
   /** A branch answers only once the task that creates it has ended. */

@@ -208,7 +208,7 @@ public final class DdlService {
     }
     Branch branch = branch(state, database);
     if (branch.isLocked()) {
-      throw BranchRequests.Lock.refusal(branch.name());
+      throw BranchRequests.Lock.refusal(branch.name(), branch.missing() != null);
     }
     Guards.requireNoMergeUnderWay(state, branch);
     return branch.name();

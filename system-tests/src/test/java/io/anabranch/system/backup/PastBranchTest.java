@@ -253,7 +253,11 @@ class PastBranchTest {
     createAt(before);
     assertThat(CLUSTER.query(PAST, pets)).isEqualTo(then);
     assertOnlyPetsAnswer();
-    CLUSTER.ok("branch", "verify", PAST);
+    assertThat(CLUSTER.ok("branch", "verify", PAST).path("missing").findValuesAsText("table"))
+        .containsExactly("gone", "moved", "owners", "scaled");
+    for (String change : List.of("DELETE FROM pets", "ALTER TABLE pets ADD age int")) {
+      assertThatThrownBy(() -> CLUSTER.execute(PAST, change)).hasMessageContaining("stays locked");
+    }
     assertThat(CLUSTER.run("branch", "unlock", PAST).toString()).contains("stays locked");
     assertThat(CLUSTER.run("branch", "resume", PAST).toString()).contains("stays locked");
     CLUSTER.kill(CLUSTER.leader("branch", 0));
