@@ -40,7 +40,24 @@ Six planners make a branch's switch. None of them knows of masks: the catalog ad
 | A gateway or shard that was silent for one second failed the command, and left every branch closed | The client repeats its request for 10 s |
 | After a silent gateway had let a row through, `mask set` said that no mask was set, and refused every other column too | A closed branch's own rows are left to its switch |
 | A lookup table with a text key is empty on branches after its own merge | Kept, since the key may be an address. The diff warns |
-| A migration copies masked values into seed rows | [Open](../regressions/merges/seed-row-carries-a-masked-value.py): only the program knows where a constant came from |
+| A migration copies masked values into seed rows | The read is refused: see below |
+
+## What a migration reads
+
+Only the program knows where a constant came from. The options were weighed by reading, and the last was built.
+
+| Option | Against |
+| --- | --- |
+| Know a masked value in a seed row by its shape, or by a keyed check in it | `digits` and integers have no room for one, and `upper(mail)` loses it |
+| Refuse a session's seed rows once it has been told a masked value | A pool reads on one connection and writes on another. An `UPDATE` or a default carries the value as well |
+| Mark the branch in the catalog at such a read, and refuse its edits | One harmless read would end all migrating there until a reset |
+| **Tell a migration session no masked value** | Django's `get_or_create` selects every column, so it fails on a table of production's with a masked one. There it would have missed the row, and inserted another |
+
+A plan lists the columns whose values leave the shards. Before each run in a migration session the gateway asks the catalog which are masked, with those that the branch computes from them, since a gateway's schema does not say.
+So such a read of an application's table now needs the catalog, as every edit does. A condition that the shards test is let through, so that Rails can validate a seed row's uniqueness.
+
+[The script](../regressions/merges/seed-row-carries-a-masked-value.py) first read on the ordinary URL. It now reads in one migration session and writes in another, and fails without the rule.
+Its first form still merges the value, and stays a known issue: nothing tells that from a constant that somebody typed. Refusing every seed row after any masked read on the branch would stop it, and with it whoever looks at the rows before migrating.
 
 ## The functions
 

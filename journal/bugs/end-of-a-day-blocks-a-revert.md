@@ -9,3 +9,5 @@
 **Fix.** The revert's way back, in `KeptTable`, knows the end of a day.
 
 **Test.** `ConversionCycleTest`.
+
+**Later.** That case knew only single values, so a `time[]` still blocked the revert. From version 7 it gets [the revised cast](end-of-day-is-hidden-after-time-becomes-interval.md). `TypesOnTheWayTest.theEndOfADayInAnArrayComesBackFromAnInterval` tests it.

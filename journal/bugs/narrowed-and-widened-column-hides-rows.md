@@ -10,20 +10,20 @@ Found by [random stories](../random-stories.md) with 15 times as many changes of
 **Fix.** `Detours.straight` takes such stops out of a way back, also where the merge ended at `numeric` or `text`. Plans decide which trees get which ids, so `WayBack` does that only for an anchor of version 7.
 An older branch gets one with its next DDL, reset or rebase.
 
-**Still open.** The revert takes the same way, so such a row [blocks it](../../regressions/merges/narrowed-and-widened-column-blocks-a-revert.py). It names the row and changes nothing.
-Shortened, the revert of `integer` to `smallint` and back would change nothing, and by reading `Reversal.cancelPairs` would then no longer pair it with its merge.
+**The revert** took the same way, so such a row [blocked it](../../regressions/merges/narrowed-and-widened-column-blocks-a-revert.py). `KeptTable.undo` now shortens it too.
+The revert of `integer` to `smallint` and back would then change nothing, and `Reversal.cancelPairs` would not pair it with its merge. So it keeps an exact cast to the same type. `TypesOnTheWayTest.norDoesSuchAValueBlockTheRevert` tests it.
 
 **What the stories' model had wrong.** Two things that look alike are right, and the manual now says so:
 
 - The branch that made both edits sets the row aside, and the row blocks its merge. PostgreSQL would fail the first statement on it. The model checked only the last type.
 - A key that is narrowed and widened again counts as another key, as a narrowed one does. So a branch whose own writes hide rows of that table cannot be rebased. The model saw only the net change.
 
-**What those stories still show.** With `Edits` drawing a change of type at weight 45 in place of 3, seeds 0 to 209 have three failures after the fix. None has a wrong row, and none was traced or mended:
+**What those stories still show.** With `Edits` drawing a change of type at weight 45 in place of 3, seeds 0 to 209 have three failures after the fix. None has a wrong row. Each was shrunk and traced later, and neither the product nor the model was changed:
 
-| seed | the product | the model |
+| seed | the product | verdict |
 | --- | --- | --- |
-| 22 | Fails an open transaction with `40001` when a merge narrows and widens its table's key | Sees no change of key |
-| 58 | Does not end the merge of a branch that changed a key and changed it back, while another merge of that table is `ready`. It probably queues | Sees no shared table |
-| 126 | Gives `0A000` for a prepared statement whose `smallint` parameter became a `text` by way of `bigint` | Allows only the rows |
+| 22 | Fails an open transaction with `40001` when a merge narrows and widens its table's key | As the manual says of a key that is "converted other than by widening". The model sees only the net change |
+| 58 | Queues the merge of a branch that changed a key and changed it back, behind a postponed merge of that table | No hang: on a cluster it showed `queued` and `waiting_for`, and ended as soon as the other had swapped. But it ended as a conflict with the other's new key. The restored key has a new id, so its table counts as changed, while the diff has no statement for it. That needless refusal is open. Giving the old id back would also change which foreign keys and own writes follow the key |
+| 126 | Gives `0A000` for a prepared `BETWEEN` whose `smallint` parameter now meets a `text` | As the manual says of any use but equality. The model lacks that rule |
 
 **Tests.** All six cases of `TypesOnTheWayTest.aValueNeedNotFitATypeAtWhichAMergeStopped` fail without the fix. [The script](../../regressions/branches/narrowed-and-widened-column-hides-rows.py) shows it on a cluster.

@@ -93,7 +93,12 @@ class TypesOnTheWayTest {
 
     assertThat(pair.rows(PRODUCTION)).hasSize(5).contains("1,100000,100000,p");
     assertShows(
-        "1,1,11,own", "2,1,5,own", "1,2,20,p", "1,3,30,p", "1,100000,100000,p", "1,200000,200000,p");
+        "1,1,11,own",
+        "2,1,5,own",
+        "1,2,20,p",
+        "1,3,30,p",
+        "1,100000,100000,p",
+        "1,200000,200000,p");
     pair.await(copied);
     assertThat(pair.rows(copied)).hasSize(5).contains("1,100000,100000,P", "1,200000,200000,P");
     assertThat(pair.verify(copied).differences()).isEmpty();
