@@ -10,4 +10,4 @@
 
 **Test.** `ConversionCycleTest`.
 
-**Later.** That case knew only single values, so a `time[]` still blocked the revert. From version 7 it gets [the revised cast](end-of-day-is-hidden-after-time-becomes-interval.md). `TypesOnTheWayTest.theEndOfADayInAnArrayComesBackFromAnInterval` tests it.
+**Later.** That case knew only single values, so a `time[]` that was written after the merge still blocked the revert. From version 7 it gets [the revised cast](end-of-day-is-hidden-after-time-becomes-interval.md). `TypesOnTheWayTest.theEndOfADayInAnArrayComesBackFromAnInterval` tests it.

@@ -11,7 +11,8 @@ Found by [random stories](../random-stories.md) with 15 times as many changes of
 An older branch gets one with its next DDL, reset or rebase.
 
 **The revert** took the same way, so such a row [blocked it](../../regressions/merges/narrowed-and-widened-column-blocks-a-revert.py). `KeptTable.undo` now shortens it too.
-The revert of `integer` to `smallint` and back would then change nothing, and `Reversal.cancelPairs` would not pair it with its merge. So it keeps an exact cast to the same type. `TypesOnTheWayTest.norDoesSuchAValueBlockTheRevert` tests it.
+The revert of `integer` to `smallint` and back would then change nothing, and `Reversal.cancelPairs` would not pair it with its merge. So it keeps an exact cast to the same type.
+That first fix let the revert through, and then a branch with its own copy of the table hid the row, where the merge had ended at `numeric` or `text`. Trees follow a revert by the merge's own casts, so `Detours.straight` now takes the stop out of those too. `TypesOnTheWayTest.norDoesSuchAValueBlockTheRevert` tests it.
 
 **What the stories' model had wrong.** Two things that look alike are right, and the manual now says so:
 

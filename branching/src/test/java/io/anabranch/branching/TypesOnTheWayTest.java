@@ -88,6 +88,7 @@ class TypesOnTheWayTest {
             "ALTER TABLE t ALTER %1$s TYPE smallint; ALTER TABLE t ALTER %1$s TYPE %2$s"
                 .formatted(column, last));
     pair.put(PRODUCTION, "1,100000,100000,p");
+    DatabaseId later = pair.branch();
     pair.alterProduction(revert);
     pair.put(PRODUCTION, "1,200000,200000,p");
 
@@ -102,13 +103,18 @@ class TypesOnTheWayTest {
     pair.await(copied);
     assertThat(pair.rows(copied)).hasSize(5).contains("1,100000,100000,P", "1,200000,200000,P");
     assertThat(pair.verify(copied).differences()).isEmpty();
+    pair.await(later);
+    assertThat(pair.rows(later)).hasSize(5);
   }
 
   @Test
   void theEndOfADayInAnArrayComesBackFromAnInterval() {
     pair.alterProduction("ALTER TABLE t ALTER v TYPE time[] USING '{24:00}'");
-    pair.alterProduction(pair.mergeKept("ALTER TABLE t ALTER v TYPE interval[]"));
-    assertThat(pair.rows(PRODUCTION)).hasSize(3).allMatch(row -> row.endsWith(",{24:00:00}"));
+    String end = pair.rows(PRODUCTION).getFirst().substring("1,1,10,".length());
+    SchemaChange revert = pair.mergeKept("ALTER TABLE t ALTER v TYPE interval[]");
+    pair.put(PRODUCTION, "1,4,40,{24:00:00}");
+    pair.alterProduction(revert);
+    assertThat(pair.rows(PRODUCTION)).hasSize(4).contains("1,4,40," + end);
   }
 
   @Test

@@ -57,13 +57,19 @@ public final class Detours {
     Type wanted = cast.type();
     Type stop = cast.operand().type();
     Expr source = converted(cast.operand());
-    if (source == null
-        || !wanted.isInteger()
-        || !stop.isInteger()
-        || !Casts.keepsBytes(stop, wanted)) {
+    if (source == null || !stop.isInteger()) {
       return node;
     }
     Type from = source.type();
+    if (wanted.isText() || wanted.kind() == Type.Kind.NUMERIC) {
+      // The way back from a revert is its merge's own.
+      return from.isInteger() && !Casts.keepsBytes(from, stop)
+          ? new Expr.Cast(wanted, source, cast.explicit())
+          : node;
+    }
+    if (!wanted.isInteger() || !Casts.keepsBytes(stop, wanted)) {
+      return node;
+    }
     if (from.isInteger()) {
       return from.equals(wanted) ? source : new Expr.Cast(wanted, source, false);
     }
