@@ -101,7 +101,7 @@ public record Lane(List<Kind> kinds, int number, long seed) {
               alternate(
                   Scenario.matching(Reverts.all(), only),
                   Scenario.matching(besideReverts(all), only));
-          case SEEDS -> endless(Scenario.matching(ArrivingTables.all(), only), ownSeed());
+          case SEEDS -> endless(Scenario.matching(ArrivingTables.all(shards()), only), ownSeed());
           case UNEVEN -> endless(Scenario.matching(UnevenReplicas.all(), only), ownSeed());
           case LARGE ->
               alternate(
@@ -129,7 +129,8 @@ public record Lane(List<Kind> kinds, int number, long seed) {
       case PLAIN, TLS, BULK, EVERYDAY, REVERTS -> 2 + number % 3;
       case UNEVEN -> 1 + number % 3;
       case PEAK -> 2;
-      case LARGE, SEEDS -> 1;
+      case LARGE -> 1;
+      case SEEDS -> 1 + number % 2;
     };
   }
 

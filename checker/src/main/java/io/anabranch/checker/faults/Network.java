@@ -20,6 +20,8 @@ final class Network {
   /** Four ids in the trail of an account. */
   private static final Pattern TRAIL = Pattern.compile("[0-9]{32}");
 
+  private static final String CABLE = "node";
+
   private final String prefix;
 
   /** Stands for the clients, the command line and every node. */
@@ -44,7 +46,7 @@ final class Network {
   String attach(String id) {
     int number = ++attached;
     String subnet = prefix + number + ".";
-    String cable = "node" + number;
+    String cable = CABLE + number;
     Programs.run("ip", "netns", "add", id);
     routeLoopback(List.of("ip", "netns", "exec", id));
     Programs.run("ip", "link", "add", cable, "type", "veth", "peer", "name", "eth0", "netns", id);
@@ -84,6 +86,33 @@ final class Network {
 
   void blockOutgoing(Machine machine) {
     drop("from", machine.host(), "ipproto", "tcp", "dport", "" + machine.port());
+  }
+
+  /** Limits what the machine receives, until {@link #widen}. */
+  void narrow(Machine machine, int megabits) {
+    Programs.run(
+        "tc",
+        "qdisc",
+        "add",
+        "dev",
+        cable(machine),
+        "root",
+        "tbf",
+        "rate",
+        megabits + "mbit",
+        "burst",
+        "1mb",
+        "latency",
+        "20ms");
+  }
+
+  void widen(Machine machine) {
+    Programs.run("tc", "qdisc", "delete", "dev", cable(machine), "root");
+  }
+
+  private String cable(Machine machine) {
+    String host = machine.host();
+    return CABLE + host.substring(prefix.length(), host.lastIndexOf('.'));
   }
 
   /** Listens for a moment to what the machine and another send each other. */
