@@ -54,7 +54,7 @@ final class LeaderRehearsal {
     this.stage = stage;
     database = stage.open();
     catalog = stage.join(NodeKind.CATALOG);
-    mirror = stage.join(NodeKind.BRANCH_SHARD);
+    mirror = stage.joinMirror();
     swap(arm(Statements.TABLE));
     statements = new Statements(database);
   }

@@ -110,6 +110,12 @@ final class Stage implements java.io.Closeable {
     return new Router(network.join(new NodeId("rehearsal-" + kind), kind), scheduler, SHARDS);
   }
 
+  /** Adds the one node that reads the shards' logs. Like a real one, it may take no detour. */
+  Router joinMirror() {
+    return Router.withoutDetours(
+        network.join(new NodeId("rehearsal-mirror"), NodeKind.BRANCH_SHARD), scheduler, SHARDS);
+  }
+
   /** Starts work on another thread, and returns once so many wait for a lock on the first shard. */
   CompletableFuture<?> queue(int waiters, Runnable work) {
     var running =
