@@ -79,3 +79,8 @@ So the limit leaves no slack under the 300 ms there. It has not been measured on
 - The catalog does not check its seed rows against each other or a later constraint. The branch does, unless a test has deleted one, and the swap always does.
 - A merge names one contradicting row at a time, and only when it tries to swap.
 - A live branch is fed the seed rows of a migration that its history does not list until a rebase. If its tool runs that migration too, the history's rule refuses the merge.
+
+## A lone `INSERT` beside another branch's merge
+
+A later independent test got `40001` for an `INSERT` outside any transaction: another branch's merge had rewritten a table, and so rebased this one between the statement and its commit.
+Lone writes are run again where their plan commits, but a seed row commits later, with its edit. The gateway now commits that edit with the statement, and tries up to eight times. [A script](../regressions/merges/unasked-rebase-fails-a-lone-seed-row.py) tests it.

@@ -35,7 +35,7 @@ import java.util.function.BiFunction;
  * of its own was lost.
  */
 final class PlanRunner {
-  private static final int TRIES = 8;
+  static final int TRIES = 8;
 
   /** A row whose shard key keeps changing can slip past a statement many times in a row. */
   private static final int TRIES_FOR_MOVED_ROWS = 50;

@@ -274,14 +274,20 @@ final class PortalRunner {
     if (Migration.makesEditOf(statement.statement(), session)) {
       return UpdateEdits.run(portal, session, plans, alone);
     }
-    Optional<Table> seeded = Migration.seedsOf(statement.statement(), session);
-    if (seeded.isPresent()) {
-      // It is never alone, since it commits with its edit.
-      return work.seeds()
-          .insert(
-              (Write.Insert) statement.statement(),
-              seeded.get(),
-              () -> plans.start(portal, statement, false));
+    for (int tries = 1; ; tries++) {
+      Optional<Table> seeded = Migration.seedsOf(statement.statement(), session);
+      if (seeded.isEmpty()) {
+        break;
+      }
+      try {
+        return seed(portal, statement, seeded.get(), alone);
+      } catch (SqlException e) {
+        // Another branch's merge can rebase this one at any time.
+        if (!alone || e.state() != SqlState.SERIALIZATION_FAILURE || tries == PlanRunner.TRIES) {
+          throw e;
+        }
+        work.rollback();
+      }
     }
     return switch (statement.statement()) {
       case Copy.In copy -> copyIn(copy, alone);
@@ -294,6 +300,26 @@ final class PortalRunner {
       case Ddl ddl -> ddl(ddl, statement.parsed(), alone);
       default -> plans.start(portal, statement, alone);
     };
+  }
+
+  /** Its plan never commits by itself, since the rows commit with their edit. */
+  private Portal.Started seed(
+      Portal portal, SharedStatement statement, Table table, boolean alone) {
+    Portal.Started started =
+        work.seeds()
+            .insert(
+                (Write.Insert) statement.statement(),
+                table,
+                () -> plans.start(portal, statement, false));
+    if (alone) {
+      try {
+        work.commit();
+      } catch (RuntimeException e) {
+        started.outcome().rows().close();
+        throw e;
+      }
+    }
+    return started;
   }
 
   private Portal.Started ddl(Ddl ddl, Parsed parsed, boolean alone) {
