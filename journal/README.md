@@ -211,6 +211,8 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [slower-merge](slower-merge.md) | A slower merge that a quiet host did not show, and an alter that is not traced |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | The cycle against 0.3.0, and what was not measured again |
+| [figures-before-0.6.0](figures-before-0.6.0.md) | The figures that the manual gave until 0.6.0 |
+| [old-and-new-in-turn-0.6.0](old-and-new-in-turn-0.6.0.md) | Every run of 0.6.0 beside 0.5.0, the baseline and the peers |
 | [earlier-measurements](earlier-measurements.md) | Runs on one machine, by commit |
 | [measurements-of-features](measurements-of-features.md) | Small merges, reverts, backfills, failovers and large tables, each as it was built |
 | [first-run-on-many-machines](first-run-on-many-machines.md) | What 64 machines showed |

@@ -88,7 +88,7 @@ These are single runs of 3 million rows on 6 cores of a machine whose other load
 | drafts, two slices in the log, a filter that errs less | 17.0 | 19.1 | 7.8 |
 | early writes, and making the next piece during this one's check | 10.5 | 12.8 | 6.9 |
 
-On a quiet machine `89755ba2` took 32.7 to 33.5 s on one shard and 18.0 to 18.4 on four, in turn with [the present figures](../docs/performance.md#bulk-statements).
+On a quiet machine `89755ba2` took 32.7 to 33.5 s on one shard and 18.0 to 18.4 on four, in turn with [the present figures](figures-before-0.6.0.md#bulk-statements).
 Other shapes were run once each, with 400,000 rows in scattered order on a node of 1 GB:
 
 | seconds | into an empty table: before, after | into 400,000 rows: before, after |

@@ -1,7 +1,7 @@
 # The figures of 0.4.0
 
 The README's headline was still that of 0.2.0, so its setting was run again: 0.3.0 (`a7eaf504`) and 0.4.0 (`5de2ba30`) in turn, on one machine of 32 AMD EPYC cores that ran nothing else.
-[Performance](../docs/performance.md#the-cycle) has the commands. The earlier headline came from `bench peers`, and this one from `bench` on the same cores. These are all the runs, in order.
+[Performance](figures-before-0.6.0.md#the-cycle) has the commands. The earlier headline came from `bench peers`, and this one from `bench` on the same cores. These are all the runs, in order.
 The host held none up by more than half a processor-second. Every row checked out.
 
 | | branch, alter, merge, swap, s | cycle | settled | p99 idle, branch, alter, merge, swap, after, settle, ms | slowest write | held by the swap | load, thousand rows/s | processor-seconds of the whole run |
@@ -20,7 +20,7 @@ The swap phase is 20 to 70 ms longer than in 0.3.0. Write p99 in the phases is a
 ## Again, with three replicas and the baseline
 
 The baseline (`f57480c`), 0.3.0 (`a7eaf504`) and 0.4.0 (`4493f262`) then ran in turn, each with one replica and with three, three times over. The release's last fixes came after that commit.
-[The manual](../docs/performance.md#the-cycle) has every run's phases, in place of the better figures above. These are the medians and ranges of the cycle, in seconds.
+[The manual](figures-before-0.6.0.md#the-cycle) has every run's phases, in place of the better figures above. These are the medians and ranges of the cycle, in seconds.
 
 | replicas | baseline | 0.3.0 | 0.4.0 | against the baseline | against 0.3.0 |
 | --- | --- | --- | --- | --- | --- |

@@ -42,7 +42,7 @@ Entries that the released version logged can still be 256 MB, and a mirror may h
 
 ## Measured
 
-The results are in [the docs](../docs/performance.md#bulk-statements). In a profile of the first version, 40% of the loop's time in a `COPY` of scattered keys went to
+The results are in [the docs](figures-before-0.6.0.md#bulk-statements). In a profile of the first version, 40% of the loop's time in a `COPY` of scattered keys went to
 asking the scratch for rows that it lacked, three times each. Remembering those misses until the next piece left one. Local runs were too noisy to give that change's own gain.
 
 A staged row cost about 33 µs from end to end. A row of a small commit cost about 6 in [earlier loads](bulk-loads.md), which were in key order and had several

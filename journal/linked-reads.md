@@ -15,7 +15,7 @@ That answer has no instant to come back to, so nothing may be missing from it. H
 The shard reads more than a lazy query might. So it declines on any error about values, and past 256 KB of work, and the query then runs as before. Nothing remembers a decline: it wastes about a thousand rows' reading.
 The keys are not known when the shard decides which prepared transactions to wait for, so it waits for all that wrote those tables, and declines after 10 ms.
 
-The change is b953bb13; [performance.md](../docs/performance.md#joins-and-scans) has its figures. The join went from 1.6 to 2.5 times a read by key, for one client, to 1.1 to 1.6.
+The change is b953bb13; [performance.md](figures-before-0.6.0.md#joins-and-scans) has its figures. The join went from 1.6 to 2.5 times a read by key, for one client, to 1.1 to 1.6.
 The generated comparison with PostgreSQL found one mistake before it landed: `OFFSET` was not applied to the answer's rows.
 
 Independent model-run testing compared 6,620 more generated joins with PostgreSQL, over keys of mixed types and a transaction's own writes, on production and on a branch. 1,857 went in one request.

@@ -67,7 +67,7 @@ An integer is permuted among those of its narrowest type, so that `int` joins `b
 
 ## Measured
 
-[The figures](../docs/performance.md#masks) are within 1.25 times a clear branch's, but for the masked values themselves. A query is compiled over the stored rows, so it masks only the columns that it uses.
+[The figures](figures-before-0.6.0.md#masks) are within 1.25 times a clear branch's, but for the masked values themselves. A query is compiled over the stored rows, so it masks only the columns that it uses.
 That does not hold for a table with own rows or misfits, whose rows are translated whole, and which was not timed. Masked reads by key came out faster than clear ones, and the scans of a clear column differ by a third from turn to turn on both sides. So the order of the turns weighs more there than the masks do.
 `digits` spends its time in ten rounds of Guava's SipHash, which allocates for each. It was not tuned.
 

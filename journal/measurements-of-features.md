@@ -168,7 +168,7 @@ java -cp "raft/target/classes:raft/target/test-classes:$(cat raft/target/classpa
   io.anabranch.raft.benchmark.RaftBenchmark "$(mktemp -d)" 15000 0 -Xmx1g -XX:+UseZGC
 ```
 
-`scripts/write-cost` measures a whole write, from the gateway to the followers. [Performance](../docs/performance.md) has the results.
+`scripts/write-cost` measures a whole write, from the gateway to the followers. [The earlier figures](figures-before-0.6.0.md#what-a-write-costs) have the results.
 
 ## A table larger than memory
 

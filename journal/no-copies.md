@@ -32,7 +32,7 @@ The price is in reverts: the old rows are no longer there, so the revert of a me
 
 ## Measured
 
-The build before and this one took turns on a quiet machine, three times each, with [4 million rows on one shard](../docs/performance.md#branches-that-rewrite-one-table). The old one had a single branch, and the new one 25.
+The build before and this one took turns on a quiet machine, three times each, with [4 million rows on one shard](figures-before-0.6.0.md#branches-that-rewrite-one-table). The old one had a single branch, and the new one 25.
 
 | Seconds | Before | Now |
 | --- | --- | --- |

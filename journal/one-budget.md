@@ -102,7 +102,7 @@ spent what its `ALTER` had earned on a compaction: 9 core-seconds of the merge. 
 - **It outlasts a few slow writes**, 15% of one step's. At 25%, 48 shards missed their p99 in the model on 20 seeds of 30, and at 15% on 3.
 - **A branch node's lesser work gives way** to a production neighbour's awaited work. That compaction fell to 3 core-seconds.
 
-**They did not close the gap.** [Merges](../docs/performance.md) then took 9.2, 5.5 and 4.1 s, and the first branch still 5 to 6. Those runs were not traced. In the earlier ones a commit's usual p99 was 2 ms,
+**They did not close the gap.** [Merges](figures-before-0.6.0.md#the-cycle) then took 9.2, 5.5 and 4.1 s, and the first branch still 5 to 6. Those runs were not traced. In the earlier ones a commit's usual p99 was 2 ms,
 so one of 3 ms counted as slow, and a flush or the compiler causes 2% of those at any grant.
 
 | Not taken | Why |

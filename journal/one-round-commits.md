@@ -112,7 +112,7 @@ over the three lower rows of ours is noise, and the gain with 64 clients is not 
 [borrow the caller's thread](cost-of-a-write.md#who-runs-the-shards-work), which also runs up to four brief tasks that the first one gives. A commit of over 64 rows still moves to the loop.
 The gateway also asks the hot shard first.
 
-Five clusters were warmed on one such machine, and then took turns at 3 s of each load, four times over. These runs did not check the sums. [Performance](../docs/performance.md#transfers) has runs that did, beside PostgreSQL.
+Five clusters were warmed on one such machine, and then took turns at 3 s of each load, four times over. These runs did not check the sums. [Performance](figures-before-0.6.0.md#transfers) has runs that did, beside PostgreSQL.
 
 | transfers a second | one client | 64 clients | hot row last | hot row first |
 | --- | --- | --- | --- | --- |

@@ -61,7 +61,7 @@ Carriers that follow the load are the next thing to try.
 
 | | goal | now |
 | --- | --- | --- |
-| a leader's packets for an operation, 3 ms apart | 2.6 | met: [2.4-2.5](../docs/performance.md#what-a-write-costs) |
+| a leader's packets for an operation, 3 ms apart | 2.6 | met: [2.4-2.5](figures-before-0.6.0.md#what-a-write-costs) |
 | µs in all processes | 750 | **missed**: 1,111-1,215 |
 | a leader's machine at 729 writes/s | 0.7 cores | its process takes 0.28, without a real network or TLS |
 | saturated rates against PostgreSQL: reads; updates; transfers | 0.4; 0.7; 0.3 | 0.54; 0.81; 0.29, in one run on four cores. But pgbench shared them, which flatters us. By processor time all are **missed**: 0.39; 0.68; 0.26 |

@@ -57,7 +57,7 @@ So the first two alone showed no gain, and all three about a tenth. We had expec
 
 ## On a quiet machine
 
-[The manual's runs](../docs/performance.md#builds-in-040) alternated with `ba5d3aa8`, from before all this. The later commit also has a new way of pacing, so the difference is not only the builder's.
+[The manual's runs](figures-before-0.6.0.md#builds-in-040) alternated with `ba5d3aa8`, from before all this. The later commit also has a new way of pacing, so the difference is not only the builder's.
 
 | | `ba5d3aa8` | `09c198ae` |
 | --- | --- | --- |

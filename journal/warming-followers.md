@@ -68,7 +68,7 @@ The fault runs had clean restarts that held a write for 102 to 175 ms, so we log
 | by the gateway, during its first handover | 10 | 0 |
 | of the shard's code, by the restarted node once it led again | 14 | 1 |
 
-With cores to spare, [a clean restart](../docs/performance.md#clean-restarts) now holds a write for under 50 ms. We did not time the earlier code in that way, so the gain in time is not known.
+With cores to spare, [a clean restart](figures-before-0.6.0.md#clean-restarts) now holds a write for under 50 ms. We did not time the earlier code in that way, so the gain in time is not known.
 Nor does this mend the fault runs. The three later misses that were traced, of 124 to 255 ms, came at no handover: a cold JVM was catching up beside a huge commit, on a machine with no idle core.
 
 ## What it does not mend
