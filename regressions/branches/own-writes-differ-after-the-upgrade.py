@@ -31,7 +31,9 @@ def main():
         cluster.branch(name)
     # A pause waits until a majority has the mirror.
     cluster.must("branch", "pause", NAMES[0])
-    late = cluster.leader("branch")
+    # The lead returns only to the preferred replica.
+    late = "branch-1"
+    until(lambda: cluster.leader("branch") == late, 120, "the preferred replica does not lead")
     if not CONTROL:
         cluster.kill(late)
 

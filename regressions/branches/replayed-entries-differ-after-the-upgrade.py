@@ -20,7 +20,9 @@ def main():
     )
     cluster.branch("b", "DELETE FROM t WHERE id = 1")
     cluster.branch("other", "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, code)")
-    late = cluster.leader("branch")
+    # The lead returns only to the preferred replica.
+    late = "branch-1"
+    until(lambda: cluster.leader("branch") == late, 120, "the preferred replica does not lead")
     if not CONTROL:
         cluster.kill(late)
     cluster.merge("other")
