@@ -225,6 +225,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [full-size](full-size.md) | Why 48 shards took 292 s where twelve took 120, and what a later run on twelve still missed |
 | [documents-that-disagreed](documents-that-disagreed.md) | Twenty places where the documents of 0.2.0 disagreed |
 | [loosened-tests](loosened-tests.md) | Tests that had been loosened |
+| [all-regression-scripts-on-0.6.0](all-regression-scripts-on-0.6.0.md) | What 610 scripts that CI leaves out showed |
 | [planted-bugs-in-features](planted-bugs-in-features.md) | Bugs planted for the check of the features |
 | [midway-check-of-the-promises](midway-check-of-the-promises.md) | The midway check of 0.4.0's promises |
 | [twelve-shards-with-a-brake](twelve-shards-with-a-brake.md) | Twelve shards, with a brake |
