@@ -136,5 +136,21 @@ A backfill of 1.5 million rows on two shards, by its place in the script the one
 The mix of short reads gave 117, 3,668 and 6,080 a second, against 69, 92 and 582 for 0.5.0, and 0 to 63,266 for PostgreSQL. A backfill of 300,000 rows as an edit took 12.8, 20.5 and 20.8 s, and on PostgreSQL 6.4, 2.8 and 3.7.
 `diff` took 2.1, 1.5 and 1.2 s with almost no statements, and 1.4, 2.3 and 1.5 with 100 that it would break. With 10,000 it took 2.6 s and left none unchecked, in the one run that came so far.
 
-So these have **no figure on the release's code**: reads, backfills, the cost of an overlap and of the check of statements, and a plain branch's lag from a bulk update beside 25 rewrites.
-`scripts/feature-costs` is for the last three. No output of its parts `overlap` and `lag` has been seen.
+## Reads, overlaps, reviews and lag, at `d06bc9c8`
+
+A fifth, short set had 0.6.0 alone, in four lanes of 8 cores. The host held up its runs by 13, 2 and 1 processor-seconds. The first was stopped before its mix. Backfills and scans still have **no figure on the release's code**.
+
+| what | runs | PostgreSQL |
+| --- | --- | --- |
+| reads a second by key | 28468, 24445, 25372 | 56366, 72648, 69917 |
+| range | 16499, 17566, 16499 | 62170, 62173, 60355 |
+| by index | 15368, 11050, 13582 | 72438, 78927, 79385 |
+| join | 13473, 12269, 14551 | 108925, 87428, 88905 |
+| mix | 21874, 19481 | 90428, 104152 |
+| a plain branch's lag from updating 100,000 rows, twice a run, s: alone | 1.12, 0.51, 0.79, 0.83, 1.19, 0.89 | |
+| beside 25 rewrites | **1.68, 1.88, 1.87, 1.73, 1.88, 1.52** | |
+| `diff`, s, with no statements; 100; 10,000, none of them unchecked | 0.49, 0.50, 0.43; 0.72, 0.61, 0.62; 1.92, 2.26, 1.92 | |
+| updates a second on 50,000 rows, four turns of 2 s a run: the statement sets the filled column | 7814, 7707, 9981, 8953; 7384, 7823, 9432, 8397; 7566, 8404, 9791, 8609 | |
+| the overlap computes it, and translates a name | 8909, 9205, 10678, 9933; 8649, 9288, 11071, 10111; 8912, 10984, 9569, 9699 | |
+
+The overlap was the quicker in 11 of 12 turns. It always ran second, on nodes that were still warming, so this shows only that its cost is small. The lag is twice that with no other branch, where the goal is 1.5 times. Its cause was not traced.
