@@ -132,7 +132,7 @@ final class Network {
                 "and",
                 "host",
                 other.host())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     List<String> lines = listener.inputReader(StandardCharsets.ISO_8859_1).lines().toList();
     return new Event.Overheard(
