@@ -207,6 +207,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [last-check-of-the-promises](last-check-of-the-promises.md) | An independent record of clients under faults, after the fixes of 0.3.0 |
 | [final-check-of-the-promises](final-check-of-the-promises.md) | The same for 0.4.0. Elections in the catalog put healing off, and on the final code clean restarts missed their 100 ms |
 | [fault-lanes-of-0.6.0](fault-lanes-of-0.6.0.md) | Each kind of its lanes on 0.6.0, and every rule that broke |
+| [outside-check-of-0.6.0](outside-check-of-0.6.0.md) | Its features side by side, under faults and moves. No wrong row, but missed times, and a branch of the past that was never made |
 | [earlier-fault-runs](earlier-fault-runs.md) | Its runs on earlier code |
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [slower-merge](slower-merge.md) | A slower merge that a quiet host did not show, and an alter that is not traced |
