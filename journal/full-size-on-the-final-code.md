@@ -66,7 +66,7 @@ So 154 of 5.2 million writes were late, and none failed. One handover made 69 of
 ### At the peak
 
 The second cycle undid the change, in 37.9 + 40.4 + 41.4 + 3.9 = **124 s**, against a limit of 33, 262 for 0.5.0 and a target of 80. It was settled after 313 s, and first answered after 14.
-**Of its 12 million writes, 850,000 took over 300 ms, the slowest 19.5 s, and 957 failed.** That is half of 0.5.0's count, and seven times that of the run after the first changes. The 30 idle seconds before it had 50,000 late ones.
+**Of its 12 million writes, 850,000 took over 300 ms, the slowest 19.5 s, and 957 failed.** That is half of 0.5.0's count, and seven times that of the run after the first changes. It includes 50,000 in the 30 idle seconds before the cycle.
 
 | The cause of late writes | Evidence |
 | --- | --- |
@@ -74,7 +74,7 @@ The second cycle undid the change, in 37.9 + 40.4 + 41.4 + 3.9 = **124 s**, agai
 | **A new leader on a slow machine cannot carry the peak for its first seconds** | Of 48 handovers for a late build, 10 held a write for over 300 ms and 3 for over a second. So did 19 and 5 of the 46 for slowness. In the three that we traced, the successor's machine was full for up to 8 s: 0.3 to 0.4 cores in the loop, 0.2 in the compilers, 0.3 in other threads, which include those that fetch rows, and 0.25 taken by the host |
 | **One slow shard takes every connection** | Each of those three reached all 24 generators within a second. The failures came in the three seconds in which one such leader, with 800 requests waiting, refused new work |
 
-So [a handover is free](leading-in-a-merge.md#at-60-of-a-shards-capacity) on a quiet, quick machine, and not yet on these. A successor's cache has the rows that were written, and its code is warm only for what a follower runs.
+So [a handover is free](leading-in-a-merge.md#at-60-of-a-shards-capacity) on a quiet, quick machine, and not yet on these.
 
 ### Why the last were last
 
@@ -84,4 +84,4 @@ So [a handover is free](leading-in-a-merge.md#at-60-of-a-shards-capacity) on a q
 | **Slow machines are last in both branch phases** | Those same two machines were the last two of all four copies and alters. Their zlib ran at 49 MB/s, their hosts took 0.3 cores, and both fetched another shard's snapshot beside their own first copy. A follower that copied beside one of them ended 3 s after it | Move a shard off such a machine between phases |
 | **A receiver is bound by its processors** | The median copy took 21 s with a full machine, a third of it in the tunnel and the kernel, and an eighth in the compilers | Fewer bytes, by a layout in columns |
 | **A build is bound by its processors** | The last five had 0.8 cores for their worker, beside a leader's load. The median shard took 28 s | The same |
-| **Settling takes 183 s more** | Each branch machine receives two more shards, and builds for them. They were [not put first](filling-from-the-leader.md), since nobody waits for them | Fewer bytes again |
+| **Settling takes 183 s more, since followers are filled twice** | The 96 followers fetched 152 snapshots. One that is filled during the alter or the merge is then two builds behind, and fetches another. The last came 4 s before the end | Fill a follower only once its leader has no build under way, or send it just the new trees |
