@@ -24,7 +24,7 @@ No limit was changed. Each but the one that was stopped ran again with the produ
 
 | Script | First run | Again | Verdict |
 | --- | --- | --- | --- |
-| `merging-an-index-on-long-text-kills-production` | Four shard nodes ran out of heap | On 16 cores it failed again, and 0.5.0 passed. On 6 both passed | **[The bug is back](bugs/merging-an-index-on-long-text-kills-production.md#it-came-back)** |
+| `merging-an-index-on-long-text-kills-production` | Four shard nodes ran out of heap | On 16 cores it failed again, and 0.5.0 passed. On 6 both passed | **[The bug was back, and is fixed](bugs/merging-an-index-on-long-text-kills-production.md#it-came-back)** |
 | `recurring-large-commits-starve-a-swap` | `branch create` and `merge apply` each took over 60 s. Production swapped after 24 s | The same on 4 cores. Right on 8. On 8 cores with other work, 0.5.0 failed too | Time: its 24 clients need more cores |
 | `replayed-entries-differ-after-the-upgrade` | The lead did not return | Right, before and after the script was changed | A race in the script, most likely. It stopped whichever replica led, and the lead returns only to the preferred one. The second run's log shows another leading for 12 s. It now waits for the preferred one, and so does `own-writes-differ-after-the-upgrade` |
 | `wrong-folder-shuts-out-a-healthy-node` | Nodes were still starting 25 s after `up` | Right | Time, on busy cores |

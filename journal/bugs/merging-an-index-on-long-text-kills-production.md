@@ -20,8 +20,10 @@
 
 ## It came back
 
-It is open again in 0.6.0, and was found by [running every script](../all-regression-scripts-on-0.6.0.md). With nodes of 768MB that saw 16 cores, the script failed in both runs. On 6 cores it passed, and 0.5.0 passed on both.
+It came back before 0.6.0 was released, and was found by [running every script](../all-regression-scripts-on-0.6.0.md). With nodes of 768MB that saw 16 cores, the script failed in both runs. On 6 cores it passed, and 0.5.0 passed on both.
 
 A dump of a 334 MB heap held about 830 open runs of merges, at over 300 KB each: 91 MB in `BlockFile.Window`, 110 MB in block readers and their decoders, 42 MB in the files' keys and 16 MB in chunks.
 `Merger.mostRuns` allows each task 2 MB of largest blocks. That counts neither those buffers nor the number of tasks, which follows the cores. A bound should come from the task's share of the heap.
 By reading, short keys have the windows too, so a small node on many cores may also run out with very many runs. That was not tried.
+
+A file with long keys now records twelve keys as what its reader holds, so 8 such runs are open in a task. Files with short keys record what they did, and a resumed build groups its runs as before. The bound still ignores the number of tasks. Only the script tests this.

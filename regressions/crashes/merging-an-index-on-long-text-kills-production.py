@@ -9,9 +9,9 @@ and is merged. After a restart the build resumes, and the nodes die again.
 Right: the index is built, or refused with an error (PostgreSQL has 54000), and no node dies.
 The control indexes the first 100 characters of the same rows. MEMORY and ROWS change the sizes.
 
-It is back since 0.6.0, and shows on 16 cores but not on 6.
+It needs about 16 cores to show.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import io

@@ -18,6 +18,9 @@ final class FileSink implements Sink, AutoCloseable {
   /** Only long keys that start alike bring a file's index to this size. */
   private static final long MOST_HELD_BYTES = 512 << 10;
 
+  /** A reader holds about so many copies of a key: in its blocks, its cursors and its bounds. */
+  private static final int KEYS_OF_A_READER = 12;
+
   private final Task.Spec spec;
   private final Output output;
   private final TaskContext context;
@@ -117,7 +120,7 @@ final class FileSink implements Sink, AutoCloseable {
             name(),
             memory.keep(writer.lastKey(last).copy(0, lastGroupLength)),
             List.copyOf(marks),
-            writer.readerBytes(),
+            Math.max(writer.readerBytes(), KEYS_OF_A_READER * lastGroupLength),
             null));
     close();
     marks.clear();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A finished SST file in a build's folder.
  *
  * @param marks keys at which a merge may be split, starting with the first
- * @param readerBytes the largest block that a reader must load, or null if that was not recorded
+ * @param readerBytes a reader's largest block or copies of long keys, or null if not recorded
  * @param readBack what was found in it, once it has been read back
  */
 record SortedFile(
