@@ -234,6 +234,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [where-the-time-goes-in-0.5.0](where-the-time-goes-in-0.5.0.md) | Release 0.5.0 on 48 shards, measured independently: 202 s where the machines allow 30, and why the peak fails |
 | [full-size-after-the-first-changes](full-size-after-the-first-changes.md) | Where the time goes halfway to 0.6.0, on 48 shards |
 | [twelve-shards-after-the-second-changes](twelve-shards-after-the-second-changes.md) | Where the time goes once the copy and the builds are quicker, on 12 shards |
+| [full-size-on-the-final-code](full-size-on-the-final-code.md) | Where the time goes in 0.6.0 on 48 shards: two cycles, an overload, 25 branches, a backup and a lost zone |
 | [faults-at-the-peak](faults-at-the-peak.md) | What six faults cost writes on many machines, before and after |
 | [cost-of-the-fixes-in-0.3.0](cost-of-the-fixes-in-0.3.0.md) | The fixes of 0.3.0, timed against 0.2.0 |
 | [cost-of-the-fixes-in-0.5.0](cost-of-the-fixes-in-0.5.0.md) | The fixes of 0.5.0, timed against 0.4.0 |

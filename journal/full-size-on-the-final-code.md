@@ -24,7 +24,7 @@ It ran `667287ec` once, at 312 writes a second a shard. All 190,122,878 rows wer
 
 ## The run
 
-One run of `d269df31` on [the reference layout](where-the-time-goes-in-0.5.0.md), with `scripts/scale` and its `table`. Later commits changed masks, seed rows, reverts and reports, and nothing that the standard cycle runs.
+One run of `d269df31` on [the reference layout](where-the-time-goes-in-0.5.0.md), with `scripts/scale` and its `table`. Later commits changed masks, seed rows, reverts, reports, a rehearsal's warning and builds of very long keys, and were not run at this size.
 The machines were as quick as 0.5.0's: 56.5 MB/s of zlib in the median, and 249 MB/s into a branch machine. Another 24 gateways, on machines of their own, had no clients until the last overload.
 
 **The cycle took 123 s, against 202 for 0.5.0, a target of 60 and a limit of 30. Of that, 35 s are long tails.** The alter of 0.5.0 also wrote every row. This one tries every row, and writes only the index.
@@ -85,3 +85,40 @@ So [a handover is free](leading-in-a-merge.md#at-60-of-a-shards-capacity) on a q
 | **A receiver is bound by its processors** | The median copy took 21 s with a full machine, a third of it in the tunnel and the kernel, and an eighth in the compilers | Fewer bytes, by a layout in columns |
 | **A build is bound by its processors** | The last five had 0.8 cores for their worker, beside a leader's load. The median shard took 28 s | The same |
 | **Settling takes 183 s more, since followers are filled twice** | The 96 followers fetched 152 snapshots. One that is filled during the alter or the merge is then two builds behind, and fetches another. The last came 4 s before the end | Fill a follower only once its leader has no build under way, or send it just the new trees |
+
+### Where it gives way
+
+| writes a second offered, for 22 s each | 35,000 | 50,000 | 65,000 | 80,000 |
+| --- | --- | --- | --- | --- |
+| served | 34,850 | 48,500 | **54,000** | 53,900 |
+| in 0.5.0 | 35,200 | 46,800 | 45,800 | 44,700 |
+| typical, ms | 16 | 41 | 1,700 | 7,500 |
+| idle cores of a usual gateway's machine | 0.54 | 0.34 | 0.31 | 0.33 |
+
+The usual leader still had 0.7 cores idle, so the gateways' machines seem to bind first.
+
+**Whether more gateways reach 70,000 is not known.** At the end the load began again with 48 gateways and twice the connections, but we raised the rate too soon. Six of the 24 generators were still reading their rows, and never wrote.
+The other 18 served 46,000 a second beside those scans, which is 14% more each than before. Their own machines were again the fullest. Those writes were not checked.
+
+### With 25 branches
+
+The standard cycle ran again at 15,000 a second, and took 31.8 + 40.2 + 34.4 + 0.7 = 107 s. Its branch nodes were warm, and no copy was interrupted. Between its first two phases, 24 more branches each rewrote the large table, which took 718 s.
+
+- The branch cluster's disks held 108.5 GB with one branch, and 109.1 with all. Each later branch answered within 960 ms, and after the merge the feed took at least 22,600 changed rows a second.
+- **Lag's p99 was 118 to 222 ms through the swap, and 29 s while settling.** It reached 35 s, and ended 47 s after the swap. The merged branch's own switch waited 35 s for a build in the same time. So we think that a mirror which is slower than production still holds its shard's branches. The rehearsal's six machines did not show it.
+- 45,000 of 16 million writes were late, and two failed. Of those, 87% came through one gateway's machine, whose host took 1.1 cores for five minutes.
+
+### A zone lost in a merge, beside a backup
+
+A backup began, and so did the undoing, at 15,000 a second. Five seconds into its merge, a third of production's and of the branch cluster's machines were cut off for 93 s, and a node of the catalog was frozen. No gateway was among them, and the catalog kept its leader.
+
+- The cycle took 46.6 + 39.3 + 102.7 + 0.9 = 190 s, and was settled after 516. The backup raised the write p99 of the branch and the alter to 1.5 and 2.4 times the idle one, or else the hosts did.
+- **The cut held writes for up to 2.4 s, and 12 failed.** On at least ten gateways the slowest took 0.7 to 0.8 s. The worst were on shard 2, whose two remaining machines had lost 0.5 and 1.4 cores to their hosts.
+- **The merge waited 28 s more for that shard than for any other.** It needs two replicas, and the leader's worker had 0.2 cores. It ended just as the zone returned, so this run does not show a swap without the zone. The rehearsal does.
+- The return held 272 writes for over 300 ms, the slowest for 745.
+- The first base took 545 s, and the backup then stayed about a second behind. It was not restored.
+- The merge's first forecast was "40 h 0 min left".
+
+### The rows
+
+After four cycles, the first overload and the lost zone, every one of the 1.53 billion rows was read back and found right. The errors that the generators kept were `53000` from that one leader, and `40001` for transactions that a shard had lost.

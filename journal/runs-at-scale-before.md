@@ -237,3 +237,64 @@ These ran at 15,000 writes/s again. The first three were on tables of 1.5 millio
 
 After all of the above, every one of the 1,522,282,804 rows was read back and found right.
 The cycle with 25 branches was not run at this size.
+
+## The figures of 0.4.0
+
+The manual gave these until 0.6.0. [The run's own entry](full-size-with-workers.md) has the causes.
+
+This is one run of 0.4.0, before its last fixes. The load was on Zipf keys: 5% of the writes are transfers between two accounts, and there is a point read for every four writes.
+Loading took 8 minutes. Each shard kept 512 MB of log, and all else was at its default.
+
+| Machines | Each has |
+| --- | --- |
+| 144 | One production replica |
+| 48 | Three branch replicas |
+| 24 | A gateway and a load generator. Three also hold the catalog |
+| 1 | The cycle and a branch gateway |
+
+They were virtual, with 2 cores and 8 GB, but for the last, which had twice that. They were 2 ms or more apart, and their traffic ran through tunnels that use their own cores. Their speeds can differ by
+two times. Their hosts took 5% of a usual machine's time, and up to half of some for a while.
+
+The [standard cycle](../docs/benchmarks.md) ran at 15,000 writes/s. A second cycle then undid the change at the peak of 35,000, with a new first copy. No request failed in either. Misses are in bold.
+
+| Phase | 15,000 writes/s: seconds | Write p99, ms | Slowest | Over 300 ms | 35,000 writes/s: seconds | Write p99, ms | Slowest | Over 300 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Idle | 30 | **48** | **344** | **2** | 30 | **59** | **348** | **11** |
+| First branch | 57.5 | 49 | **328** | **2** | 67.8 | 70 | **1,155** | **1,105** |
+| Alter | 47.2 | 47 | 206 | 0 | 54.1 | **74** | **594** | **227** |
+| Merge | 39.8 | 48 | **487** | **55** | 36.0 | **76** | **721** | **1,043** |
+| Swap | 0.6 | **61** | 133 | 0 | 1.0 | **104** | **348** | **10** |
+| The 10 s after | 11 | 58 | **848** | **166** | 11 | **371** | **1,163** | **4,536** |
+| Settling | 106 | 52 | **844** | **190** | The first 21 | **202** | **1,802** | **3,908** |
+| The cycle; its target | **145**; 80 | | | | **159**; 120 | | | |
+| Settled, from the start; its target | **262**; 180 | | | | Not awaited | | | |
+| A small table's first answer; its target | **8.4**; 5 | | | | 4.0 | | | |
+
+So 415 of 4.4 million writes took over 300 ms, and at the peak 10,840 of 7.7 million. The p99 may be 30 ms when idle, and 1.25 times the idle one in each phase.
+The swap itself held no write on the shards for over 30 ms, or 53 at the peak.
+
+Each phase waits for its slowest shard: 97% of the copy was there after 39 s, and 98% of the merge was built after 26. Most of the worst stalls came on machines whose hosts were taking a quarter to a half of their time.
+[The journal](full-size-with-workers.md) has the causes.
+
+### Under faults
+
+After the second cycle, and still at the peak, two leaders died without closing their connections, and a follower's machine was destroyed. Each shard had a new leader in under 0.5 s, but writes waited for up to **1.4 s** in [its backlog](backlog-at-failover.md).
+That build started all the held writes at once. The release takes them a few at a time, which has not been measured at this size.
+Five transfers failed with `40001`. The leaders' unsynced writes were not dropped.
+
+Then every one of the 1,519,230,852 rows was read back and found right.
+
+### On twelve shards
+
+A backup, faults during a cycle, and a whole cycle with 25 branches have run only at a quarter of that size: once, with 375 million rows and 3,750 writes/s, on machines of the same kind.
+
+| What ran | Result |
+| --- | --- |
+| The cycle with 25 branches | **138 s**, and 171 more to make the other 24. All stayed live. Their lag's p99 was about 100 ms until the swap, and [**30 s** after it](../docs/known-issues.md) |
+| The next cycle, with one machine lost, beside a backup's first base, three crashes and a partition | **117 s** |
+| Three leaders of production destroyed, cut off or killed | Writes waited for up to **655 ms** |
+| The lost machine | Its replica was rebuilt in 66 s, after the wait of ten minutes |
+| The first base, of about 26 GB, to a slow SeaweedFS on four machines | 599 s. The backup then stayed about 3 s behind, and 6 s when the catalog's leader died |
+| Restoring it into a new cluster with three replicas | 130 s. The counts and sums of the load's eleven tables matched |
+
+No write failed, and before the restore every row was read back and found right. [The journal](full-size-with-workers.md#what-it-left-open-on-twelve-shards) has each fault.
