@@ -58,7 +58,11 @@ final class Forks {
         }
         return collect(forks);
       } finally {
-        forks.forEach(fork -> fork.process().destroyForcibly().onExit().join());
+        // For an ended process, onExit would wait for whichever one has its id by now.
+        forks.stream()
+            .map(Fork::process)
+            .filter(Process::isAlive)
+            .forEach(process -> process.destroyForcibly().onExit().join());
         DurableFiles.delete(root);
       }
     } catch (IOException e) {
